@@ -27,6 +27,7 @@ func commands() []*cobra.Command {
 		newPeerEntry(),
 		newConfig(),
 		newController(),
+		newRedfishHook(),
 		newKeys(),
 		newRecover(),
 		newConnect(),

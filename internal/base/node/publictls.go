@@ -80,7 +80,12 @@ func (n *Node) loadPublicTLS() error {
 	if !n.Config.PublicTLS.Enabled() || n.Identity.Role == pki.Gate {
 		return nil
 	}
-	n.public = &publicCertificate{files: n.Config.PublicTLS, period: certificateRereadPeriod, log: n.Log}
+	return n.UseTLS(n.Config.PublicTLS)
+}
+
+// UseTLS secures what Serve serves with a certificate, whose files are read again as they change.
+func (n *Node) UseTLS(files config.PublicTLS) error {
+	n.public = &publicCertificate{files: files, period: certificateRereadPeriod, log: n.Log}
 	if err := n.public.read(); err != nil {
 		return err
 	}

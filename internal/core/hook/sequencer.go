@@ -1,11 +1,17 @@
+// Package hook holds the decisions of the power hook's side: given the leader's rest.Orders, when each machine is shut
+// down, read and switched on. It keeps the times to wake, so machines return with no leader. Virtual time, drills and
+// `ebbgate power-hook` all run it. docs/power-hook.md states its rules for those who write a hook of their own.
 package hook
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
 	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/rest"
 )
 
 // These times are assumed. None has been measured on a real management controller.
@@ -15,213 +21,239 @@ const (
 	// settleS is the least time from reading a machine as off until it is switched on. Some controllers say Off too early,
 	// and drop a power-on that comes then.
 	settleS = 10
-	// retryS is the time before an order that has failed, or has had no effect, is given to a machine again.
+	// retryS is the time before a press that has failed, or a power-on that has had no effect, is made again.
 	retryS = 20
 	// stopTimeoutS is how long a shutdown may take before the machine is said to have ignored it.
 	stopTimeoutS = 300
-	// A machine that is on is watched a little longer, and switched on if it goes off. That is for an hour after a shutdown
-	// that has not shown, which may yet come.
+	// A machine that is on again is watched for watchS, and switched on if it goes off. After a shutdown that has not shown,
+	// and so may yet come, it is watched for ignoredWatchS. From then on it is the operator's, who may switch it off to mend it.
 	watchS, ignoredWatchS = 120, 3600
 )
+
+// ErrSuperseded refuses Orders that are older than some that the hook has had.
+var ErrSuperseded = errors.New("superseded")
 
 // Limits are the operator's, and hold whatever a leader asks.
 type Limits struct {
 	// WakesPerMinute is how many machines may be switched on in a minute. They are evenly spaced.
 	WakesPerMinute float64
-	// MostOff is how many machines may be anything but On.
+	// MostOff is how many machines may be off, or be going off, at once.
 	MostOff int
 }
 
 // Memory is what a hook must keep on disk. Its JSON form is a stored format.
 type Memory struct {
-	// Version is that of the latest call.
-	Version Version `json:"version"`
-	// Rests has the machines that the hook has yet to see on for good.
+	// Epoch and Revision are those of the latest Orders.
+	Epoch    uint64 `json:"epoch"`
+	Revision uint64 `json:"revision"`
+	// Rests has the machines that those list, and any others that have yet to be seen on for good.
 	Rests map[string]Rest `json:"rests"`
 }
 
-// Rest is one machine's, in the hook's time.
+// Rest is one machine's. Its times are the hook's own.
 type Rest struct {
-	// WakeAtS is when the machine is to be on again. ForS is the length that was asked, which bounds the wait if the clock
-	// goes back.
+	// ID is the Rest of its Order. Listed is set while the latest Orders have the machine.
+	ID     uint64 `json:"id"`
+	Listed bool   `json:"listed"`
+	// BeginByS is the last moment to tell the machine to shut down, or 0 once that is not to be done.
+	BeginByS   float64 `json:"begin_by_s,omitempty"`
+	CopyBlocks bool    `json:"copy_blocks,omitempty"`
+	// ShutdownAtS is when it may last have been told to, or 0 once it has been read as off.
+	ShutdownAtS float64 `json:"shutdown_at_s,omitempty"`
+	// WakeAtS is when it is to be on again. ForS is the length that was last asked, which bounds the wait if the clock goes back.
 	WakeAtS float64 `json:"wake_at_s"`
 	ForS    float64 `json:"for_s"`
-	// ShutdownAtS is when the machine may last have been told to shut down, or 0 once it has been read as off.
-	ShutdownAtS float64 `json:"shutdown_at_s,omitempty"`
-	// Waking is set once the machine may have been switched on. No renewal stops that.
-	Waking bool `json:"waking,omitempty"`
+	// Over is set once it may have been switched on, or has been found on with no shutdown to come. No renewal undoes that.
+	Over bool `json:"over,omitempty"`
+	// Done is set once its watch has ended. It is then only read.
+	Done bool `json:"done,omitempty"`
 }
 
 // machine adds what a restart may forget, since reading the machine finds it again.
 type machine struct {
 	Rest
-	// toStop is set until the machine has accepted its shutdown.
-	toStop bool
-	// off is what was last read. forgetAtS is set once the machine is on, and is when the watch of it ends.
-	off       bool
-	forgetAtS float64
+	power rest.Power
+	// watchedToS is set once the machine is on again.
+	watchedToS float64
 	// pressAtS is the earliest time for its next shutdown or power-on, and readAtS is that of its next reading.
 	pressAtS, readAtS float64
 	busy              bool
-	problem           string
+	// failure is the error of its last step, and verdict says why the rest did not go as it was asked.
+	failure, verdict string
 }
 
-// Press is what the hook does to a machine's management controller.
+// Press is what the hook does at a machine's management controller. None forces a machine off.
 type Press int
 
-// There is none that forces a machine off.
+// The presses.
 const (
 	ReadPower Press = iota
 	ShutDown
 	PowerOn
 )
 
-// Step is a press that is due.
+// Step is a press that is due. CopyBlocks is that of the machine's Order.
 type Step struct {
-	Machine string
-	Press   Press
+	Machine    string
+	Press      Press
+	CopyBlocks bool
 }
 
-// Sequencer decides when each machine is shut down, read and switched on. It is not safe for concurrent use.
-//
-// Its shell gives it calls with Take, carries out the steps that Due returns, and reports each with Done. Whenever Changed
-// is true, the shell must store Memory before it replies or takes a step. Then no machine is ever off without a time to
-// wake on disk.
+// Sequencer is not safe for concurrent use. Its shell gives it Orders with Take, carries out the steps that Due returns,
+// and reports each with Done. Whenever Changed is true, the shell must store Memory before it replies or shuts a machine
+// down. Then no machine is ever off without a time to wake on disk.
 type Sequencer struct {
-	limits  Limits
-	names   []string
-	version Version
-	resting map[string]*machine
-	// refused has the machines whose last order to switch off was over Limits.MostOff.
-	refused   map[string]bool
+	limits    Limits
+	known     map[string]bool
+	latest    rest.Orders
+	machines  map[string]*machine
 	nextWakeS float64
 	changed   bool
 }
 
-// NewSequencer returns one for the named machines, which goes on from memory. That may be zero.
-func NewSequencer(nowS float64, names []string, limits Limits, memory Memory) *Sequencer {
-	s := &Sequencer{limits: limits, names: slices.Sorted(slices.Values(names)), version: memory.Version, resting: map[string]*machine{}}
-	for name, rest := range memory.Rests {
-		s.resting[name] = &machine{Rest: rest, readAtS: nowS}
+// NewSequencer returns one that can switch the named machines, and goes on from memory. That may be zero.
+func NewSequencer(names []string, limits Limits, memory Memory) *Sequencer {
+	s := &Sequencer{
+		limits: limits, known: map[string]bool{}, machines: map[string]*machine{}, latest: rest.Orders{Epoch: memory.Epoch, Revision: memory.Revision},
+	}
+	for _, name := range names {
+		s.known[name] = true
+	}
+	for name, kept := range memory.Rests {
+		s.machines[name] = &machine{Rest: kept}
 	}
 	return s
 }
 
-// Changed reports whether Memory has changed since it was last taken, in a way that must be stored.
+// Changed reports whether Memory has changed since it was last taken.
 func (s *Sequencer) Changed() bool { return s.changed }
 
 // Memory returns a copy to store.
 func (s *Sequencer) Memory() Memory {
-	memory := Memory{Version: s.version, Rests: make(map[string]Rest, len(s.resting))}
-	for name, m := range s.resting {
+	memory := Memory{Epoch: s.latest.Epoch, Revision: s.latest.Revision, Rests: make(map[string]Rest, len(s.machines))}
+	for name, m := range s.machines {
 		memory.Rests[name] = m.Rest
 	}
 	s.changed = false
 	return memory
 }
 
-// Take accepts a call whole, or refuses it whole. It passes over orders for machines that it does not have.
-func (s *Sequencer) Take(nowS float64, call Call) (Reply, error) {
-	switch err := call.Validate(); {
-	case err != nil:
-		return Reply{}, err
-	case !call.Version.After(s.version):
-		return Reply{}, fmt.Errorf("%w: the hook has taken the call %v, and this is %v", ErrSuperseded, s.version, call.Version)
-	case len(call.Orders) > 0 && !(nowS-call.SeenS >= 0 && nowS-call.SeenS <= FreshS):
-		return Reply{}, fmt.Errorf("%w: seen_s is not from a reply of the last %d s", ErrLate, FreshS)
+// Busy reports whether the hook has any machine in hand. While it has, Due should be called every second.
+func (s *Sequencer) Busy() bool { return len(s.machines) > 0 }
+
+// Take replaces the last Orders, and returns the readings of the machines that the new ones list.
+func (s *Sequencer) Take(nowS float64, orders rest.Orders) (rest.Readings, error) {
+	if orders.Older(&s.latest) {
+		return rest.Readings{}, fmt.Errorf("%w: the hook has had revision %d of epoch %d, and this is revision %d of epoch %d",
+			ErrSuperseded, s.latest.Revision, s.latest.Epoch, orders.Revision, orders.Epoch)
 	}
-	s.version, s.changed, s.refused = call.Version, true, map[string]bool{}
-	notOn := 0
-	for _, m := range s.resting {
-		if m.power(nowS) != On {
-			notOn++
+	s.changed = s.changed || s.latest.Older(&orders)
+	s.latest = rest.Orders{Epoch: orders.Epoch, Revision: orders.Revision}
+	away, listed := s.Away(), make(map[string]bool, len(orders.Machines))
+	readings := rest.Readings{Machines: make([]rest.Reading, 0, len(orders.Machines))}
+	for _, order := range orders.Machines {
+		m := s.machines[order.Machine]
+		if m == nil || m.ID != order.Rest {
+			m = s.begin(nowS, order, &away)
+		}
+		s.setWake(nowS, m, order)
+		m.Listed, listed[order.Machine] = true, true
+		readings.Machines = append(readings.Machines,
+			rest.Reading{Machine: order.Machine, Rest: m.ID, Power: m.power, Over: m.Over, Problem: cmp.Or(m.failure, m.verdict)})
+	}
+	for name, m := range s.machines {
+		if !listed[name] {
+			s.changed, m.Listed = s.changed || m.Listed, false
+			s.setWake(nowS, m, rest.Order{})
 		}
 	}
-	for _, order := range call.Orders {
-		m := s.resting[order.Machine]
-		_, known := slices.BinarySearch(s.names, order.Machine)
-		switch stops := order.Do == SwitchOff && (m == nil || m.power(nowS) == On); {
-		case !known:
-		case stops && notOn >= s.limits.MostOff:
-			s.refused[order.Machine] = true
-		case stops:
-			s.resting[order.Machine] = &machine{Rest: Rest{WakeAtS: nowS + order.ForS, ForS: order.ForS}, toStop: true, busy: m != nil && m.busy}
-			notOn++
-		default:
-			s.setTime(nowS, order)
-		}
-	}
-	return s.reply(nowS), nil
+	return readings, nil
 }
 
-// setTime gives a machine its time to wake, and stops nothing. One that the hook has no record of is read, since the hook's
-// disk may have been lost while the machine was off.
-func (s *Sequencer) setTime(nowS float64, order Order) {
-	m := s.resting[order.Machine]
-	if m == nil {
-		m = &machine{readAtS: nowS}
-		s.resting[order.Machine] = m
+// Away counts the machines that are off or may be going off.
+func (s *Sequencer) Away() (count int) {
+	for _, m := range s.machines {
+		if m.away() {
+			count++
+		}
 	}
-	if order.Do == Wake {
-		m.WakeAtS, m.ForS = min(cmp.Or(m.WakeAtS, nowS), nowS), 0
-	} else if !m.Waking {
-		m.WakeAtS, m.ForS = nowS+order.ForS, order.ForS
-	}
+	return count
 }
 
-func (s *Sequencer) reply(nowS float64) Reply {
-	reply := Reply{Version: s.version, ClockS: nowS, Machines: make([]Reading, len(s.names))}
-	for i, name := range s.names {
-		reading := Reading{Machine: name, Power: On}
-		if m := s.resting[name]; m != nil {
-			reading.Power, reading.Problem = m.power(nowS), m.problem
-			if reading.Power == Stopping || reading.Power == Off {
-				reading.WakeInS = m.WakeAtS - nowS
-			}
-		}
-		if s.refused[name] {
-			reading.Problem = fmt.Sprintf("the hook lets at most %d machines be off", s.limits.MostOff)
-		}
-		reply.Machines[i] = reading
+func (m *machine) away() bool { return !m.Done && m.watchedToS == 0 }
+
+// begin starts a machine's new rest. If the order is not to stop the machine, it is still read and woken: the hook's disk
+// may have been lost while the machine was off.
+func (s *Sequencer) begin(nowS float64, order rest.Order, away *int) *machine {
+	m, last := &machine{Rest: Rest{ID: order.Rest, CopyBlocks: order.CopyBlocks, WakeAtS: math.MaxFloat64}}, s.machines[order.Machine]
+	if last != nil {
+		m.busy, m.ShutdownAtS = last.busy, last.ShutdownAtS
 	}
-	return reply
-}
-
-func (m *machine) wantedOn(nowS float64) bool { return m.Waking || nowS >= m.WakeAtS }
-
-func (m *machine) power(nowS float64) Power {
+	s.machines[order.Machine], s.changed = m, true
+	stops, counted := order.Off && order.BeginInS > 0, last != nil && last.away()
 	switch {
-	case m.forgetAtS > 0:
-		return On
-	case m.wantedOn(nowS):
-		return Starting
-	case m.off:
-		return Off
+	case counted:
+	case !s.known[order.Machine]:
+		m.verdict = "the hook has no way to switch this machine"
+	case stops && *away >= s.limits.MostOff:
+		m.verdict = fmt.Sprintf("the hook lets at most %d machines be off", s.limits.MostOff)
+	default:
+		*away++
 	}
-	return Stopping
+	if m.verdict != "" {
+		m.power, m.Over, m.Done = rest.PowerOn, true, m.ShutdownAtS == 0
+	} else if stops {
+		m.BeginByS = nowS + order.BeginInS
+	}
+	return m
 }
+
+// setWake follows an order's time to wake. The same Orders come every second, and differ only by their time on the way,
+// which is no reason to write to disk.
+func (s *Sequencer) setWake(nowS float64, m *machine, order rest.Order) {
+	const slackS = 2
+	switch wakeAtS := nowS + order.WakeInS; {
+	case !order.Off && m.WakeAtS > nowS:
+		m.WakeAtS, m.ForS, s.changed = nowS, 0, true
+	case order.Off && m.WakeAtS > nowS && math.Abs(wakeAtS-m.WakeAtS) > slackS:
+		m.WakeAtS, m.ForS, s.changed = wakeAtS, order.WakeInS, true
+	}
+}
+
+func (m *machine) wantedOn(nowS float64) bool { return m.Over || nowS >= m.WakeAtS }
 
 // Due returns the steps to take now, at most one for a machine. It gives a machine no other until Done.
 func (s *Sequencer) Due(nowS float64) (steps []Step) {
 	var waiting []string
-	for _, name := range slices.Sorted(maps.Keys(s.resting)) {
-		m := s.resting[name]
+	for _, name := range slices.Sorted(maps.Keys(s.machines)) {
+		m := s.machines[name]
 		m.WakeAtS = min(m.WakeAtS, nowS+m.ForS)
 		m.readAtS, m.pressAtS = min(m.readAtS, nowS+steadyPollS), min(m.pressAtS, nowS+retryS)
-		m.toStop = m.toStop && !m.wantedOn(nowS)
+		if m.wantedOn(nowS) || nowS > m.BeginByS || m.BeginByS > nowS+rest.BeginOffS {
+			m.BeginByS = 0
+		}
 		switch {
 		case m.busy:
-		case m.toStop && nowS >= m.pressAtS:
+		case m.Done && !m.Listed:
+			delete(s.machines, name)
+			s.changed = true
+		case m.Done && !s.known[name]:
+		case m.BeginByS != 0 && nowS >= m.pressAtS:
 			m.ShutdownAtS, s.changed = nowS, true
-			steps = append(steps, s.begin(name, ShutDown))
-		case m.off && m.wantedOn(nowS) && nowS >= m.pressAtS:
+			steps = append(steps, s.step(name, ShutDown))
+		case m.power == rest.PowerOff && !m.Done && m.wantedOn(nowS) && nowS >= m.pressAtS:
 			waiting = append(waiting, name)
 		case nowS >= m.readAtS:
-			steps = append(steps, s.begin(name, ReadPower))
+			steps = append(steps, s.step(name, ReadPower))
 		}
 	}
-	slices.SortStableFunc(waiting, func(a, b string) int { return cmp.Compare(s.resting[a].WakeAtS, s.resting[b].WakeAtS) })
-	// Turns that went unused are not saved up, beyond the second that may pass between two calls of Due.
+	return append(steps, s.wakesDue(nowS, waiting)...)
+}
+
+// wakesDue gives turns to the machines that have waited longest. Turns that went unused are not saved up, beyond the second
+// that may pass between two calls of Due.
+func (s *Sequencer) wakesDue(nowS float64, waiting []string) (steps []Step) {
+	slices.SortStableFunc(waiting, func(a, b string) int { return cmp.Compare(s.machines[a].pressAtS, s.machines[b].pressAtS) })
 	gapS := 60 / s.limits.WakesPerMinute
 	s.nextWakeS = min(max(s.nextWakeS, nowS-1), nowS+gapS)
 	for _, name := range waiting {
@@ -229,67 +261,69 @@ func (s *Sequencer) Due(nowS float64) (steps []Step) {
 			break
 		}
 		s.nextWakeS += gapS
-		s.resting[name].Waking, s.changed = true, true
-		steps = append(steps, s.begin(name, PowerOn))
+		s.machines[name].Over, s.changed = true, true
+		steps = append(steps, s.step(name, PowerOn))
 	}
 	return steps
 }
 
-func (s *Sequencer) begin(name string, press Press) Step {
-	s.resting[name].busy = true
-	return Step{name, press}
+func (s *Sequencer) step(name string, press Press) Step {
+	m := s.machines[name]
+	m.busy = true
+	return Step{Machine: name, Press: press, CopyBlocks: m.CopyBlocks && press == ShutDown}
 }
 
 // Done reports a step's result. powered is that of a ReadPower: a machine is powered until its shutdown has ended, and from
 // the start of its boot. After an error, the step may or may not have had its effect.
 func (s *Sequencer) Done(nowS float64, step Step, powered bool, err error) {
-	m := s.resting[step.Machine]
-	m.busy, m.readAtS = false, nowS+changingPollS
+	m := s.machines[step.Machine]
+	before := m.Rest
+	m.busy, m.readAtS, m.failure = false, nowS+changingPollS, ""
 	if step.Press != ReadPower {
 		m.pressAtS = nowS + retryS
 	}
 	switch {
 	case err != nil:
-		m.problem = err.Error()
+		m.failure = err.Error()
+		if step.Press == ReadPower && !m.wantedOn(nowS) { // One that is due is switched on even if it cannot be read.
+			m.power = rest.PowerUnknown
+		}
+		if step.Press == ShutDown {
+			m.verdict = "it could not be told to shut down: " + m.failure
+		}
 	case step.Press == ShutDown:
-		m.toStop, m.problem = false, ""
+		m.BeginByS, m.verdict = 0, ""
 	case step.Press == PowerOn:
-	case !powered:
-		s.readOff(nowS, m)
+	case powered:
+		m.readOn(nowS)
 	default:
-		s.readOn(nowS, step.Machine, m)
+		m.readOff(nowS)
 	}
+	s.changed = s.changed || m.Rest != before
 }
 
-func (s *Sequencer) readOff(nowS float64, m *machine) {
-	if !m.off {
+func (m *machine) readOff(nowS float64) {
+	if m.power != rest.PowerOff {
 		m.pressAtS = nowS + settleS
-		s.changed = s.changed || m.ShutdownAtS != 0
 	}
-	m.off, m.toStop, m.ShutdownAtS, m.forgetAtS = true, false, 0, 0
-	if !m.wantedOn(nowS) {
-		m.readAtS, m.problem = nowS+steadyPollS, ""
+	m.power, m.BeginByS, m.ShutdownAtS, m.watchedToS = rest.PowerOff, 0, 0, 0
+	if !m.wantedOn(nowS) || m.Done {
+		m.readAtS, m.verdict = nowS+steadyPollS, ""
 	}
 }
 
-func (s *Sequencer) readOn(nowS float64, name string, m *machine) {
-	m.off = false
-	shuttingDown := m.ShutdownAtS != 0 && math.Abs(nowS-m.ShutdownAtS) < stopTimeoutS
+func (m *machine) readOn(nowS float64) {
+	m.power = rest.PowerOn
 	switch {
-	case m.toStop || shuttingDown:
+	case m.BeginByS != 0 || m.ShutdownAtS != 0 && math.Abs(nowS-m.ShutdownAtS) < stopTimeoutS:
 		return
-	case m.forgetAtS == 0 && m.ShutdownAtS != 0:
-		m.forgetAtS, m.problem = nowS+ignoredWatchS, fmt.Sprintf("it was still on %d s after it was told to shut down", stopTimeoutS)
-	case m.forgetAtS == 0: // It has woken, or someone has switched it on.
-		m.forgetAtS, m.problem = nowS+watchS, ""
-	case nowS >= m.forgetAtS:
-		delete(s.resting, name)
-		s.changed = true
-		return
+	case m.watchedToS == 0 && m.ShutdownAtS != 0:
+		m.watchedToS = nowS + ignoredWatchS
+		m.verdict = cmp.Or(m.verdict, fmt.Sprintf("it was still on %d s after it was told to shut down", stopTimeoutS))
+	case m.watchedToS == 0: // It has woken, or someone has switched it on.
+		m.watchedToS = nowS + watchS
+	case nowS >= m.watchedToS:
+		m.Done, m.ShutdownAtS = true, 0
 	}
-	s.changed = s.changed || !m.Waking
-	m.Waking, m.readAtS = true, nowS+steadyPollS
+	m.Over, m.readAtS = true, nowS+steadyPollS
 }
-
-// Resting counts the machines that the hook has yet to see on for good. While there are any, Due should be called every second.
-func (s *Sequencer) Resting() int { return len(s.resting) }
