@@ -10,6 +10,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/rest"
 	"github.com/ebbgate/ebbgate/internal/lab/local"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/physics"
@@ -17,7 +18,7 @@ import (
 
 func newUp() *cobra.Command {
 	var placement string
-	var betweenCuts string
+	var betweenCuts, restMachines string
 	var sites sitesFlags
 	var commitmentKW, flexAheadShare float64
 	options := local.Options{Seed: 1, Fleet: scenario.Fleet{Controllers: 3}}
@@ -39,7 +40,7 @@ commands and credentials, and with its old size unless flags give another.`,
 				if cmd.Flags().Changed("commitment-kw") {
 					site.Commitment.KW = &commitmentKW
 				}
-				site.FlexAheadShare = flexAheadShare
+				site.FlexAheadShare, site.RestMachines = flexAheadShare, rest.Mode(restMachines)
 			}
 			locations, err := sites.locations(cmd, options.Dir)
 			if err != nil {
@@ -74,6 +75,7 @@ commands and credentials, and with its old size unless flags give another.`,
 	flags.Float64Var(&options.ClockScale, "clock-scale", 1, "simulated seconds per real second")
 	flags.Float64Var(&commitmentKW, "commitment-kw", 0, "the firm cut to keep on offer (default: all it can be if ready, and none if save)")
 	flags.StringVar(&betweenCuts, "between-cuts", string(fleet.Ready), "ready keeps power on so that cuts are fast and deep; save packs work")
+	flags.StringVar(&restMachines, "rest-machines", "", "in_cuts or always: switch emptied machines off, through a power hook (default: never)")
 	flags.Float64Var(&flexAheadShare, "flex-ahead-share", 0, "the most of the flexible requests, from 0 to 1, to move for the commitment")
 	flags.StringVar(&placement, "placement", string(config.Default().Placement), "prepared or spread")
 	flags.BoolVar(&options.Enrol, "enrol", false, "have gates and routers enrol with the join tokens in DIR/gate.token and DIR/router.token")

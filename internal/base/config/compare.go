@@ -18,6 +18,7 @@ func (c *Config) digest() string {
 	shared.PublicTLS = PublicTLS{}
 	shared.Grid.SecretFile = ""
 	shared.Grid.CAFile = ""
+	shared.PowerHook.TokenFile, shared.PowerHook.CAFile = "", ""
 	shared.LatencyAllowance = Stating(c.Allowances())
 	text, _ := yaml.Marshal(&shared) // what was read from YAML can be written as it
 	sum := sha256.Sum256(text)

@@ -15,6 +15,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/textfile"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/model"
+	"github.com/ebbgate/ebbgate/internal/core/rest"
 )
 
 // Format is the version of the file that this release reads and writes.
@@ -73,6 +74,9 @@ type Config struct {
 	// RampUpKWPerS is a standing limit on how fast the site's power may rise.
 	RampUpKWPerS *float64 `yaml:"ramp_up_kw_per_s,omitempty"`
 	PowerFeeds   []Feed   `yaml:"feeds,omitempty"`
+	// RestMachines lets Ebbgate have emptied machines switched off, through PowerHook. See rest.Never for why it is off.
+	RestMachines rest.Mode `yaml:"rest_machines,omitempty"`
+	PowerHook    PowerHook `yaml:"power_hook,omitempty"`
 	// JoinTokens lets gates join up to 50 ms of a stream's tokens into one write.
 	JoinTokens bool `yaml:"join_tokens"`
 
@@ -143,6 +147,7 @@ func Read(path string, contents io.Reader) (*Config, error) {
 func (c *Config) complete(dir string) {
 	for _, path := range []*string{
 		&c.Certificates, &c.Credentials, &c.PublicTLS.Certificate, &c.PublicTLS.Key, &c.Grid.SecretFile, &c.Grid.CAFile,
+		&c.PowerHook.TokenFile, &c.PowerHook.CAFile,
 	} {
 		*path = resolve(dir, *path)
 	}
@@ -208,6 +213,7 @@ func (c *Config) Validate() error {
 	c.EnergyPrice.validate(&found)
 	c.Meter.validate(&found)
 	c.validateLimits(&found)
+	c.validateRest(&found)
 	c.Grid.validate(&found)
 	c.validateMachines(&found)
 	return errors.Join(found...)

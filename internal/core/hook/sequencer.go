@@ -190,20 +190,22 @@ func (s *Sequencer) begin(nowS float64, order rest.Order, away *int) *machine {
 		m.busy, m.ShutdownAtS = last.busy, last.ShutdownAtS
 	}
 	s.machines[order.Machine], s.changed = m, true
-	stops, counted := order.Off && order.BeginInS > 0, last != nil && last.away()
+	stops, wasAway := order.Off && order.BeginInS > 0, last != nil && last.away()
+	if wasAway {
+		*away--
+	}
 	switch {
-	case counted:
 	case !s.known[order.Machine]:
 		m.verdict = "the hook has no way to switch this machine"
 	case stops && *away >= s.limits.MostOff:
 		m.verdict = fmt.Sprintf("the hook lets at most %d machines be off", s.limits.MostOff)
-	default:
-		*away++
-	}
-	if m.verdict != "" {
-		m.power, m.Over, m.Done = rest.PowerOn, true, m.ShutdownAtS == 0
-	} else if stops {
+	case stops:
 		m.BeginByS = nowS + order.BeginInS
+	}
+	if m.verdict != "" && !wasAway && m.ShutdownAtS == 0 {
+		m.power, m.Over, m.Done = rest.PowerOn, true, true
+	} else {
+		*away++
 	}
 	return m
 }

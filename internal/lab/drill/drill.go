@@ -17,6 +17,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/clock"
 	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/rest"
 	"github.com/ebbgate/ebbgate/internal/lab/load"
 	"github.com/ebbgate/ebbgate/internal/lab/local"
 	"github.com/ebbgate/ebbgate/internal/lab/netfault"
@@ -168,6 +169,7 @@ func clusterFor(options Options) local.Options {
 		Edit: func(site *config.Config) {
 			site.Placement, site.Commitment.KW = options.Placement, options.Scenario.CommitmentKW
 			site.BetweenCuts, site.FlexAheadShare = fleet.BetweenCuts(s.BetweenCuts), s.FlexAheadShare
+			site.RestMachines = rest.Mode(s.RestMachines)
 			if s.LimitKW > 0 {
 				site.LimitKW = &s.LimitKW
 			}

@@ -85,6 +85,8 @@ type Cluster struct {
 	Controllers []*Process
 	Machines    []Machine
 	Meter       *Process
+	// Hook is nil unless the site rests machines.
+	Hook *Process
 
 	APIKey        string
 	OperatorToken string
@@ -198,7 +200,7 @@ func (c *Cluster) launch(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	// In this order each tier finds what it needs, and routers start with a full roster.
-	for _, tier := range [][]*Process{slices.Concat(c.Controllers, c.Sims(), []*Process{c.Meter}), c.Gates(), c.Routers} {
+	for _, tier := range [][]*Process{slices.Concat(c.Controllers, c.Sims(), c.facility()), c.Gates(), c.Routers} {
 		if err := startAll(ctx, tier); err != nil {
 			return err
 		}
@@ -244,11 +246,12 @@ func each[From, To any](values []From, convert func(From) To) []To {
 
 // tiers lists the nodes in the order in which to stop them.
 func (c *Cluster) tiers() [][]*Process {
-	last := slices.Concat(c.Controllers, c.Sims())
-	if c.Meter != nil {
-		last = append(last, c.Meter)
-	}
-	return [][]*Process{c.Routers, c.Gates(), last}
+	return [][]*Process{c.Routers, c.Gates(), slices.Concat(c.Controllers, c.Sims(), c.facility())}
+}
+
+// facility lists the meter and the hook, if there are such.
+func (c *Cluster) facility() []*Process {
+	return slices.DeleteFunc([]*Process{c.Meter, c.Hook}, func(p *Process) bool { return p == nil })
 }
 
 // Processes lists every node.

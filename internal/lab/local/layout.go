@@ -58,6 +58,9 @@ func (c *Cluster) layOut() (*config.Config, error) {
 	if c.options.Edit != nil {
 		c.options.Edit(site)
 	}
+	if site.RestMachines.Rests() && !site.PowerHook.Enabled() {
+		l.addHook()
+	}
 	return site, l.err
 }
 

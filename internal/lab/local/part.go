@@ -85,6 +85,8 @@ func (c *Cluster) add(p *Process) {
 		c.Machines = append(c.Machines, Machine{Gate: p})
 	case "sim":
 		c.Machines[slices.IndexFunc(c.Machines, func(m Machine) bool { return m.Gate.Index == p.Index })].Sim = p
+	case "redfish-hook":
+		c.Hook = p
 	default:
 		c.Meter = p
 	}

@@ -34,7 +34,7 @@ func SimName(machine int) string { return fmt.Sprint("sim-", machine) }
 type Spread struct {
 	// Hosts are the names by which they reach each other.
 	Hosts []string
-	// Seats has each node and the meter, by name. A simulator sits with its gate.
+	// Seats has each node and the meter, by name. A simulator sits with its gate, and the hook with the meter.
 	Seats map[string]Seat
 	// NextPort counts up. No two hosts use the same port, so any of them can be one machine.
 	NextPort int
@@ -48,6 +48,9 @@ type Seat struct {
 }
 
 func (s *Spread) seat(process string) Seat {
+	if process == HookName {
+		process = MeterName
+	}
 	return s.Seats[strings.Replace(process, "sim-", "gate-", 1)]
 }
 
@@ -108,6 +111,9 @@ func (c *Cluster) writePart(dir string, site config.Config, processes []*Process
 	for _, p := range processes {
 		args := each(p.args, func(arg string) string { return strings.TrimPrefix(arg, c.Dir+string(filepath.Separator)) })
 		own.Processes = append(own.Processes, command{Name: p.Name, Index: p.Index, URL: p.URL, Cores: p.cores, Args: args})
+		if p == c.Hook {
+			files[hookFile] = true
+		}
 		if !slices.Contains(args, "--config") {
 			continue
 		}
@@ -115,6 +121,9 @@ func (c *Cluster) writePart(dir string, site config.Config, processes []*Process
 		if _, isGate := site.Gates[p.Name]; !isGate {
 			files[site.Credentials] = true
 		}
+	}
+	if c.Hook != nil {
+		files[hookTokenFile] = true
 	}
 	// Every host has the whole config, as at a real site, or status would warn that they differ.
 	for _, gate := range site.Gates {

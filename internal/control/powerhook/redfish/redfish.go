@@ -38,8 +38,8 @@ type Machines map[string]Machine
 
 // system is what is read of a ComputerSystem.
 type system struct {
-	PowerState string
-	Actions    struct {
+	PowerState, HostName, SerialNumber string
+	Actions                            struct {
 		Reset struct {
 			Target  string   `json:"target"`
 			Allowed []string `json:"ResetType@Redfish.AllowableValues"`
@@ -79,13 +79,13 @@ func (ms Machines) PowerOn(ctx context.Context, name string) error {
 	return m.reset(ctx, found, powerOn)
 }
 
-// Check switches nothing. It returns the machine's PowerState, or why the machine could not rest.
-func (ms Machines) Check(ctx context.Context, name string) (powerState string, err error) {
+// Check switches nothing. It describes the machine, so that a wrong url can be seen, or says why the machine could not rest.
+func (ms Machines) Check(ctx context.Context, name string) (description string, err error) {
 	m, found, err := ms.read(ctx, name)
 	if err != nil {
 		return "", err
 	}
-	return found.PowerState, m.checkResets(ctx, found)
+	return fmt.Sprintf("%.20s, host name %.80q, serial number %.80q", found.PowerState, found.HostName, found.SerialNumber), m.checkResets(ctx, found)
 }
 
 func (ms Machines) read(ctx context.Context, name string) (m Machine, found system, err error) {

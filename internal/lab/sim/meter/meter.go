@@ -77,6 +77,7 @@ func New(config Config) *Meter {
 	}
 	m.buildFeedMeters()
 	m.buildSwitches()
+	m.buildRedfish()
 	m.routes()
 	if config.Tier != nil {
 		m.tier = tierlink.NewServer(*config.Tier, config.Clock)
