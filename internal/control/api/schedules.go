@@ -31,7 +31,8 @@ func (s *Server) postSchedule(r *http.Request, entry command.Entry) (int, any, e
 	_, unknown := s.schedule(schedule.ID)
 	account := s.cfg.Site.Account()
 	for _, request := range schedule.Requests(s.cfg.Clock.Scale()) {
-		warning, err := "", error(nil)
+		var warning string
+		var err error
 		if request.Feed == "" {
 			warning = s.OutOfReach(request)
 		} else if warning, err = account.CheckFeed(request.Feed, *request.LimitKW); unknown != nil { // a repeat stands, whatever has become of its feed

@@ -171,7 +171,9 @@ func (t *table) addDate(options Options) error {
 	t.date = len(t.headings)
 	t.headings = append(t.headings, "date")
 	for i, r := range t.rows {
-		t.rows[i].cells = append(slices.Concat(r.cells, make([]string, t.date))[:t.date], options.Date)
+		cells := make([]string, t.date+1)
+		copy(cells, r.cells)
+		cells[t.date], t.rows[i].cells = options.Date, cells
 	}
 	return nil
 }
