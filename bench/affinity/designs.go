@@ -137,6 +137,10 @@ func (s *search) Next(nowS float64) (place.Candidate, bool) {
 	return s.Search.Next(nowS)
 }
 
+// Also adds nothing, so that the last gate to accept is the one that runs the turn.
+func (*search) Also(float64) (place.Candidate, bool) { return place.Candidate{}, false }
+func (*search) Unheard(float64, place.Candidate)     {}
+
 func (s *search) Heard(nowS float64, c place.Candidate, refusal fleet.Refusal, load plan.Load) {
 	if refusal == fleet.Admitted {
 		s.placer.directory[s.conversation] = c

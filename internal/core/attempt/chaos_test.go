@@ -212,6 +212,7 @@ func (c *chaos) Strained() bool             { return c.odds["refuses"] > 0.5 }
 func (*chaos) GateStrained(reach.Gate) bool { return false }
 func (*chaos) OwnLagS() float64             { return 0 }
 func (*chaos) Lost(reach.Gate) bool         { return false }
+func (c *chaos) Linked(reach.Gate) bool     { return !c.seldom("no link") }
 func (*chaos) DelayS() float64              { return 0.001 }
 func (c *chaos) AwakeS() float64            { return c.nowS - 50 }
 
@@ -267,7 +268,19 @@ func (s *chaosSearch) Next(float64) (place.Candidate, bool) {
 	return place.Candidate{
 		Slot: member.FirstSlot, Member: member, Home: s.chance("home"), LastResort: s.chance("last resort"), Avoided: s.chance("avoided"),
 		Overloaded: s.seldom("overloaded"), HasWorkers: s.chance("workers"), Braced: s.chance("braced"), InheritShare: 0.01,
+		DeclineShare: usual[float32](s.chaos, "declines", 0, 0, 0.4, 0.9),
 	}, true
+}
+
+func (s *chaosSearch) Also(nowS float64) (place.Candidate, bool) {
+	if !s.chance("rounds") {
+		return place.Candidate{}, false
+	}
+	return s.Next(nowS)
+}
+
+func (s *chaosSearch) Unheard(_ float64, candidate place.Candidate) {
+	s.line("    unheard", candidate.Slot)
 }
 
 func (s *chaosSearch) Heard(_ float64, candidate place.Candidate, refusal fleet.Refusal, load plan.Load) {

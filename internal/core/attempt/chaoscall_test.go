@@ -133,18 +133,27 @@ func (r *chaosCall) do(step func()) {
 	case forwarding:
 		require.False(t, r.isGuest, "a guest goes no further")
 		require.True(t, !recorded || r.Forward.Join != nil || r.named == r.Forward.Run, "a run starts only after the table has named it")
-		require.False(t, r.Reserved())
+		require.Empty(t, r.open)
 	case proposing:
-		require.Equal(t, r.Proposal.Prefill, r.Reserved(), "a request holds one reservation and its worker's")
+		require.True(t, !r.Proposal.Prefill || r.reservations(false) == 1 && len(r.open) == 2, "a worker is asked alone, for one decoder")
+		for at, p := range r.open {
+			sameGate := func(other *proposal) bool {
+				return other.Gate == p.Gate && other.Proposal.Prefill == p.Proposal.Prefill
+			}
+			require.False(t, r.isGuest && slices.ContainsFunc(r.open[:at], sameGate), "a guest has one proposal open at a gate")
+		}
 	case ended:
 		require.False(t, r.worked && r.End.Refused(), "a request is never refused after work")
-		require.False(t, r.Reserved() || r.WorkerReserved() || r.holding)
+		require.False(t, len(r.open) > 0 || r.holding)
 		r.checkReason()
 		r.steppedS = r.c.nowS + oneOf(r.c, 0, 3.0)
 		r.Farewell()
 		r.c.line("    status", r.Status())
 	default:
-		require.True(t, r.State == consulting || !r.Reserved(), "a reservation was left open")
+		require.True(t, r.State == consulting || len(r.open) == 0, "a proposal was left open")
+	}
+	if r.State != proposing {
+		require.True(t, len(r.unreplied()) == 0 && r.reservations(false) <= 1 && r.reservations(true) <= 1, "one reservation and its worker's are left")
 	}
 }
 
@@ -165,6 +174,13 @@ func (r *chaosCall) answer() {
 	if c.random.IntN(50) == 0 && c.chance("cancels") {
 		r.do(r.Cancel)
 		return
+	}
+	if r.State == proposing {
+		if c.seldom("gates are slow") {
+			r.do(r.wake)
+			return
+		}
+		r.turnTo(oneOf(c, r.unreplied()...))
 	}
 	talks := r.State == proposing || r.State == attaching || r.State == forwarding
 	if talks && c.seldom("no reply when "+string(r.State)) {

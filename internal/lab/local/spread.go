@@ -46,7 +46,7 @@ type SpreadSite struct {
 	SiteOptions
 	// Hosts are its own among the Spread's, with a node or not.
 	Hosts []int
-	// Seats has each node and the meter, by name. A simulator sits with its gate.
+	// Seats has each node and the meter, by name. A simulator sits with its gate, and the hook with the meter.
 	Seats map[string]Seat
 }
 
@@ -69,6 +69,9 @@ type Seat struct {
 }
 
 func (s *seating) seat(process string) Seat {
+	if process == HookName {
+		process = MeterName
+	}
 	return s.seats[strings.Replace(process, "sim-", "gate-", 1)]
 }
 
@@ -189,6 +192,9 @@ func (c *Cluster) writePart(dir string, site config.Config, processes []*Process
 	for _, p := range processes {
 		args := each(p.args, func(arg string) string { return strings.TrimPrefix(arg, c.Dir+string(filepath.Separator)) })
 		own.Processes = append(own.Processes, command{Name: p.Name, Index: p.Index, URL: p.URL, Cores: p.cores, Args: args})
+		if p == c.Hook {
+			files[hookFile] = true
+		}
 		if !slices.Contains(args, "--config") {
 			continue
 		}
@@ -196,6 +202,9 @@ func (c *Cluster) writePart(dir string, site config.Config, processes []*Process
 		if _, isGate := site.Gates[p.Name]; !isGate {
 			files[site.Credentials] = true
 		}
+	}
+	if c.Hook != nil {
+		files[hookTokenFile] = true
 	}
 	// Every host has the whole config, as at a real site, or status would warn that they differ.
 	for _, gate := range site.Gates {

@@ -12,7 +12,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/core/wire"
-	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
@@ -25,9 +24,12 @@ type call struct {
 	awaited action.Awaited
 	// relay is the last one that was asked for.
 	relay action.Relay
-	// reservation is the open stream of a proposal, and source the one that is being relayed.
-	reservation, source *reservation
-	worker              workerStream
+	// proposals are those that are open. waits counts the times that it has set a timer for their replies.
+	proposals []*proposal
+	waits     int
+	// source is the run that is being relayed.
+	source *reservation
+	worker workerStream
 	// ending is a whole run whose last token waits for the key table.
 	ending *reservation
 	// unsent is set while the commit has not reached its gate, blocked while tokens cannot reach the client, and flowing once any have.
@@ -81,6 +83,10 @@ func (c *call) step(e event.Event) {
 		switch a := a.(type) {
 		case action.Close:
 			c.close(a)
+		case action.CloseProposal:
+			c.closeProposal(action.ProposalID(a))
+		case *action.Propose:
+			c.propose(a)
 		case *action.TellDirectory:
 			c.tellDirectory(a)
 		case action.Accept:
@@ -106,13 +112,6 @@ func awaits[A action.Awaited](c *call) bool {
 
 func (c *call) close(stream action.Close) {
 	switch stream {
-	case action.CloseProposal:
-		if c.reservation != nil {
-			c.router.tell(c.reservation.machine(), c.reservation.revoke)
-			c.reservation = nil
-		}
-	case action.CloseWorkerProposal:
-		c.closeWorker()
 	case action.CloseForward:
 		c.closeAway(true)
 	case action.CloseRelay:
@@ -127,8 +126,8 @@ func (c *call) await() {
 		c.locate(a)
 	case *action.Enter:
 		c.step(event.Entered{HasPlace: true})
-	case *action.Propose:
-		c.propose(a)
+	case *action.AwaitReplies:
+		c.awaitReplies(a.ForS)
 	case *action.Forward:
 		c.forward(a)
 	case *action.CopyHome:
@@ -156,44 +155,12 @@ func (c *call) await() {
 	case *action.Respond:
 		end := a.End
 		c.endWait()
+		c.countSearch()
 		c.step(event.Responded{})
 		if end.Outcome != wire.Cancelled {
 			c.client.answered(end)
 		}
 	}
-}
-
-func (c *call) propose(a *action.Propose) {
-	r := c.client
-	var reply wire.Reply
-	var given *reservation
-	gaveUp := false
-	r.countSearch(func(s *record.Search) { s.RoundTrips, s.Proposals = s.RoundTrips+1, s.Proposals+1 })
-	c.router.ask(a.Gate, a.Wait, func(m *machine) {
-		if !gaveUp { // the stream's close came with it
-			given, reply = m.instances[a.Proposal.Index].propose(r, &a.Proposal)
-			reply.Loss = m.packets.report(c.router)
-		}
-	}, func(ok bool, found reach.Symptom) {
-		gaveUp = !ok || awaits[*action.Respond](c)
-		if gaveUp && given != nil {
-			c.router.tell(given.machine(), given.revoke)
-		}
-		if !gaveUp && given == nil {
-			r.countSearch(func(s *record.Search) { s.Declines++ })
-		}
-		switch {
-		case awaits[*action.Respond](c):
-		case !ok:
-			c.step(event.Unanswered{Symptom: found})
-		case a.Proposal.Prefill:
-			c.worker = workerStream{reservation: given}
-			c.step(event.Replied{Reply: reply})
-		default:
-			c.reservation = given
-			c.step(event.Replied{Reply: reply})
-		}
-	})
 }
 
 func (c *call) attach(a *action.Attach) {
@@ -229,7 +196,13 @@ func (c *call) stream(a *action.Relay) {
 	}
 	r := c.client
 	source := r.run(a.Source.Run)
-	c.source, c.reservation = source, nil
+	if a.Commit {
+		source = c.endProposal(a.Reserved).given
+	}
+	if a.Worker != nil {
+		c.worker = workerStream{reservation: c.endProposal(a.WorkerReserved).given}
+	}
+	c.source = source
 	if source.endHeld = c.holdsEnd(); source.endHeld {
 		c.keepRecord()
 	}
@@ -239,7 +212,8 @@ func (c *call) stream(a *action.Relay) {
 		c.review()
 		return
 	}
-	r.countCommit(source.instance)
+	c.countSearch()
+	r.placed = true
 	r.world.after(r.world.delayS(&c.router.node, &source.machine().node), func() {
 		if c.source == source {
 			r.review()

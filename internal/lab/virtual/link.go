@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"math"
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
@@ -65,7 +66,9 @@ func (r *router) ask(gate reach.Gate, wait reach.Wait, serve func(*machine), don
 			done(ok, found)
 		}
 	}
-	r.await(gate, wait, &over, func() { finish(false, reach.NoReply) })
+	if !math.IsInf(wait.LeastS, 1) {
+		r.await(gate, wait, &over, func() { finish(false, reach.NoReply) })
+	}
 	thereS := w.delayS(&r.node, &m.node)
 	backS := w.delayS(&m.node, &r.node)
 	w.after(thereS, func() {

@@ -3,7 +3,6 @@ package virtual
 import (
 	"cmp"
 	"net/http"
-	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
 	"github.com/ebbgate/ebbgate/internal/core/failover"
@@ -214,13 +213,13 @@ func (r *request) failOver(from *router, miss failover.Miss) {
 }
 
 // run returns the last reservation with an id. It is nil for the copy of a peer's answer, which a key's only client never needs.
-func (r *request) run(id wire.RunID) *reservation {
-	for _, res := range slices.Backward(r.reservations) {
-		if res.id == id {
-			return res
+func (r *request) run(id wire.RunID) (found *reservation) {
+	for _, res := range r.reservations { // all of a guest's may have one id
+		if res.id == id && (found == nil || found.released || !res.released) {
+			found = res
 		}
 	}
-	return nil
+	return found
 }
 
 func (r *request) progress() event.Progress {

@@ -255,7 +255,7 @@ func (in *instance) propose(propose *wire.Proposal, view *feed.View) (*run, wire
 		reply.Overdue = in.account.Overdue(now.S)
 		return nil, reply
 	}
-	reply.HandoverS = ticket.HandoverS()
+	reply.HandoverS, reply.Wakes = ticket.HandoverS(), ticket.Wakes()
 	reply.Run = cmp.Or(propose.Run, in.gate.answers.newID())
 	r := &run{id: reply.Run, key: propose.Key, digest: propose.Digest, in: in, model: reply.Model, adapter: propose.Adapter, body: body}
 	r.kept.account, r.marked, r.salt = accountOf(propose), in.marks, propose.Passage.Salt
