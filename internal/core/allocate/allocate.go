@@ -107,7 +107,7 @@ func (a *Allocator) Step(order *plan.Order, roles []plan.Role) Choice {
 // meetLimits starts from the allocation for a site with no limit, and lowers it for each tier in turn.
 func (a *Allocator) meetLimits() {
 	a.ready = a.getReady()
-	a.normal = a.meet(standingTier, slices.Concat(a.siteLimits(), a.uncappedLimits(), a.reboundLimits()), a.ready)
+	a.normal = a.meet(standingTier, slices.Concat(a.siteLimits(), a.uncappedLimits(), a.wakingLimits(), a.reboundLimits()), a.ready)
 	a.followBacklogNoise()
 	a.followHold(a.order)
 	a.commanded = a.meetCommands(a.order)

@@ -9,7 +9,7 @@ import (
 
 // newLevers lists every lever. Each is defined in a file of its own, and the rest of the planner knows it only by its traits.
 func newLevers() []*lever {
-	return []*lever{guestsLever(), waitLever(), awayLever(), contextsLever(), nearbyLever(), downgradeLever()}
+	return []*lever{guestsLever(), waitLever(), awayLever(), contextsLever(), nearbyLever(), downgradeLever(), restLever()}
 }
 
 // lever is a way to draw less power, which does some harm. How far it is pulled is its use, from 0 to 1.

@@ -37,7 +37,7 @@ func (a Agenda) Includes(epoch, digest uint64, marks plan.Marks) bool {
 // Agenda copies the commands that may still matter, and the cordons.
 func (s *State) Agenda() Agenda {
 	a := Agenda{State: State{Running: slices.Clone(s.Running), Cordons: slices.Clone(s.Cordons), Changes: s.Changes}}
-	a.Epoch, a.Restored, a.Marks, a.Guess = s.Epoch, s.Restored, s.Marks, s.Guess
+	a.Epoch, a.Restored, a.Marks, a.Guess, a.Rests = s.Epoch, s.Restored, s.Marks, s.Guess, s.Rests
 	var acts []byte
 	lenders := s.lenders()
 	for i := range s.Commands {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/membership"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/rest"
 )
 
 // The bounds on a State.
@@ -61,6 +62,8 @@ type State struct {
 	FramesMS Frames `json:"frames_ms,omitempty"`
 	// Membership is nil until a leader has recorded the roster. It is replaced, never changed.
 	Membership *membership.Record `json:"membership,omitempty"`
+	// Rests is nil until a machine has rested. It is replaced, never changed.
+	Rests *rest.Record `json:"rests,omitempty"`
 }
 
 // Entry is one change, with at most one of its pointers set. An entry with
@@ -124,6 +127,8 @@ type Entry struct {
 	Guess *Guess `json:"guess,omitempty"`
 	// Membership changes the roster and nothing else. It lets no time pass for commands.
 	Membership *membership.Change `json:"membership,omitempty"`
+	// Rest likewise changes only the machines' rests.
+	Rest *rest.Change `json:"rest,omitempty"`
 }
 
 // Result is what an entry did.
@@ -138,6 +143,10 @@ type Result struct {
 func (s *State) Apply(e Entry) (Result, error) {
 	if e.Membership != nil {
 		s.Membership = s.Membership.Apply(e.At, e.Membership)
+		return Result{}, nil
+	}
+	if e.Rest != nil {
+		s.Rests = s.Rests.Apply(e.At, e.Rest)
 		return Result{}, nil
 	}
 	if e.Guess != nil {

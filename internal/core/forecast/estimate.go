@@ -77,6 +77,8 @@ type Site struct {
 	UnconfirmedKW, Credit float64
 	// NeighboursKW is what it draws for other sites of its area, or drew before the cut in force. Shedding that is no cut.
 	NeighboursKW float64
+	// StoppingKW is what the machines that are on their way to rest will shed.
+	StoppingKW float64
 	// MeterNoiseKW is the standard deviation of one of the meter's readings.
 	MeterNoiseKW float64
 	// AddCooling adds the cooling plant's slow response to a curve of power. horizonsS starts at 0.
@@ -93,6 +95,7 @@ type Pool struct {
 	Pinned, Busy int
 	// Capped counts those at the end that a feed has no power for.
 	Capped int
+	Rest   Rest
 	// PackedDraw and LightDraw are the mean power of those in a packed lane and in a light one, over their power with one request.
 	// They are known only at a site with feeds.
 	PackedDraw, LightDraw float64

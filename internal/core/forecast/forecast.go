@@ -115,7 +115,7 @@ func (f *Forecaster) Power(a Allocation, h Horizon) Normal {
 		changeW.Mean += keptW - p.NowW - p.Workers.NowW + p.contextsW(a.Moves, f.drains[id][h].horizonS)
 	}
 	kw := changeW.Times(1.0 / 1000)
-	kw.Mean += f.Site.KW
+	kw.Mean += f.Site.KW - f.Site.restingKW(f.drains[0][h].horizonS+drainLagS)
 	return kw
 }
 

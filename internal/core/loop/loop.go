@@ -14,6 +14,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
 	"github.com/ebbgate/ebbgate/internal/core/report"
+	"github.com/ebbgate/ebbgate/internal/core/rest"
 )
 
 // State is what a controller is doing.
@@ -50,6 +51,8 @@ type Planner interface {
 	SetCommitment(kw float64)
 	SetNotice(cutKW float64)
 	SetFeedOrders([]plan.FeedOrder)
+	SetRests(rest.Ledger)
+	Readings(nowS float64, readings rest.Readings)
 	FeedMeter(nowS float64, feed string, kw float64)
 	Gate(nowS float64, gate report.Gate)
 	Router(nowS float64, router report.Router)
@@ -173,6 +176,13 @@ func (l *Loop) Meter(nowS, kw float64) metering.Verdict {
 	}
 	l.spell.planner.Meter(nowS, kw)
 	return l.spell.planner.MeterVerdict()
+}
+
+// Readings takes the power hook's answer to the record's orders.
+func (l *Loop) Readings(nowS float64, readings rest.Readings) {
+	if l.spell != nil {
+		l.spell.planner.Readings(nowS, readings)
+	}
 }
 
 // Planner is the planner of the present spell, to be asked questions, or nil.

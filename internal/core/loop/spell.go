@@ -13,6 +13,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
 	"github.com/ebbgate/ebbgate/internal/core/report"
+	"github.com/ebbgate/ebbgate/internal/core/rest"
 )
 
 const (
@@ -123,6 +124,8 @@ type Account struct {
 	// Started are the starts that the record lacks. A leader puts them in its next entry.
 	Started []command.Start
 	Lost    LostBaselines
+	// Rests, unless nil, is for a leader to record as an entry of its own.
+	Rests *rest.Change
 	// Restored names a node that has shown the record to be an old copy. A leader puts that in its next entry too.
 	Restored string
 	// Leaderless is set on a stand-in, which last knew of a leader RecordAgeS ago.
@@ -177,11 +180,12 @@ func (l *Loop) Step(nowS float64, now time.Time, agenda command.Agenda) Decision
 	order := agenda.OrderAt(now, nowS, s.baseline(nowS, plan.DefaultBaselineS))
 	s.planner.SetFeedOrders(agenda.FeedOrders(now, nowS))
 	s.planner.SetNotice(noticeKW(now, &agenda))
+	s.planner.SetRests(rest.Ledger{Record: agenda.Rests, Now: now, Records: !s.standsIn && !s.outOfDate, HeldUntil: s.heldUntil(now, &agenda)})
 	made := s.step(nowS, now, order, l.week)
 	s.noteHeldBack(nowS, made.Status.HeldBackS)
 	s.readiness.Add(nowS, made.Status.ReadinessKW, made.Status.CommitmentKW)
 	decision := Decision{Plan: made.Plan, Loads: made.Loads, Kinds: made.Kinds, Account: s.account(nowS, made.Status)}
-	decision.Account.Week = l.week
+	decision.Account.Week, decision.Account.Rests = l.week, made.Rests
 	if !s.heard && order != nil && agenda.Digest == s.foundDigest {
 		s.withheldUntilS = nowS + gatherAllS // Nodes hold the cut by their schedule, and a plan with every instance out would undo it.
 	}
@@ -193,7 +197,7 @@ func (l *Loop) Step(nowS float64, now time.Time, agenda command.Agenda) Decision
 	}
 	if s.standsIn {
 		s.version.Interim++
-		s.unfit = s.unfit || 2*(len(s.roster.Members)-len(decision.Account.DeadGates)) <= s.gates
+		s.unfit = s.unfit || 2*(len(s.roster.Members)-len(decision.Account.DeadGates)-decision.Account.RestingGates) <= s.gates
 		decision.Account.Leaderless, decision.Account.RecordAgeS = true, nowS-l.ledAtS
 	} else {
 		s.version.Seq++

@@ -131,6 +131,8 @@ func (t *Tracker) gateLeaves(nowS float64, member *Gate, p *process) bool {
 	retiredAtS, retired := t.retiredAtS[member.Name]
 	silentS := t.silentS(nowS, p)
 	switch {
+	case !retired && t.rests.Has(member.Name):
+		return false
 	case p == nil:
 		return retired && silentS >= LiveS || t.dropped(nowS, silentS)
 	case retired:
@@ -150,10 +152,12 @@ func (t *Tracker) dropped(nowS, silentS float64) bool {
 // noteHearing judges how much of the site the leader hears. A gate that any router in touch can reach is heard too, by a detour.
 func (t *Tracker) noteHearing(nowS float64) {
 	heard := func(p *process) bool { return p != nil && nowS-p.heardAtS < plan.StaleS }
-	gates, routers := 0, 0
+	gates, awake, routers := 0, 0, 0
 	for i := range t.record.Gates {
 		if heard(t.gate(t.record.Gates[i].Name)) {
-			gates++
+			gates, awake = gates+1, awake+1
+		} else if !t.rests.Has(t.record.Gates[i].Name) {
+			awake++
 		}
 	}
 	for _, router := range t.record.Routers {
@@ -163,7 +167,7 @@ func (t *Tracker) noteHearing(nowS float64) {
 	}
 	if gates == 0 && len(t.record.Gates) > 0 {
 		t.heardNoneAtS, t.heardFewAtS = nowS, nowS
-	} else if 2*gates < len(t.record.Gates) && 2*routers <= len(t.record.Routers) {
+	} else if 2*gates < awake && 2*routers <= len(t.record.Routers) {
 		t.heardFewAtS = nowS
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
+	"github.com/ebbgate/ebbgate/internal/core/rest"
 )
 
 const (
@@ -80,6 +81,7 @@ type Tracker struct {
 	claims    map[string]claim
 	// retiredAtS has when this leader learned of each retirement.
 	retiredAtS map[string]float64
+	rests      *rest.Record
 	// heardFewAtS and heardNoneAtS are the last times at which it heard too little of the site for DropS, and no gate.
 	heardFewAtS, heardNoneAtS float64
 }
@@ -103,6 +105,9 @@ func (t *Tracker) SetRecord(record *Record) {
 		t.record, t.position = record, record.positions()
 	}
 }
+
+// SetRests gives the ledger's rests. A gate whose machine rests keeps its place, however it stops and however long it is silent.
+func (t *Tracker) SetRests(rests *rest.Record) { t.rests = rests }
 
 // member is nil if the record lacks the gate.
 func (t *Tracker) member(name string) *Gate {

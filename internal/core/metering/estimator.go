@@ -164,9 +164,9 @@ func (e *Estimator) followWork(elapsedS float64) {
 	if len(e.history) > 0 { // cooling went on while nobody led
 		elapsedS = max(e.nowS-e.history[len(e.history)-1].AtS, 0)
 	}
-	numeric.Approach(&e.Work.CooledKW, e.draw.recentKW(), elapsedS, e.site.CoolingLagS)
+	numeric.Approach(&e.Work.CooledKW, e.draw.recentKW()-e.RestedKW(), elapsedS, e.site.CoolingLagS)
 	if e.SettlingForS > 0 && elapsedS < plan.DefaultBaselineS {
-		e.Work.CooledKW = e.Work.NowKW
+		e.Work.CooledKW = e.Work.NowKW - e.RestedKW()
 	}
 	e.SettlingForS = max(e.SettlingForS-elapsedS, 0)
 }
@@ -243,7 +243,7 @@ func (e *Estimator) SettledGain() float64 { return 1 + e.site.CoolingShare }
 func (e *Estimator) AddCooling(horizonsS, curveKW []float64) {
 	nowKW, beforeKW, cooledKW := curveKW[0], curveKW[0], e.Work.CooledKW
 	for at := 1; at < len(curveKW); at++ {
-		workKW := e.draw.workKW() + (beforeKW+curveKW[at])/2 - nowKW
+		workKW := e.draw.workKW() - e.RestedKW() + (beforeKW+curveKW[at])/2 - nowKW
 		numeric.Approach(&cooledKW, workKW, horizonsS[at]-horizonsS[at-1], e.site.CoolingLagS)
 		beforeKW = curveKW[at]
 		curveKW[at] += e.site.CoolingShare * (cooledKW - e.Work.CooledKW)

@@ -62,7 +62,7 @@ func (p *Placer) lanesOf(nowS float64, pool *pool) *lanes {
 		} else {
 			role = p.unplannedRole(nowS, slot, l.terms != nil)
 		}
-		if role == plan.Out || role == plan.Barred {
+		if role == plan.Out || role == plan.Barred || role == plan.Resting {
 			absent = append(absent, int32(at))
 		}
 		if pool.hasCanaries() && pool.instances[at].canary != 0 {

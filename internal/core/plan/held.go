@@ -50,24 +50,33 @@ func (h Held) Unsteered(nowS float64) bool {
 	return h.Stale(nowS) || nowS-h.MadeAtS > OverdueS && len(h.Started(nowS)) > len(h.Started(h.MadeAtS))
 }
 
-// Role is an instance's role now.
-func (h Held) Role(nowS float64, numbering uint64, slot Slot) Role {
+// Planned is the role that the plan gave an instance, and false if it gave none.
+func (h Held) Planned(numbering uint64, slot Slot) (Role, bool) {
 	if h.Plan == nil || h.Plan.Numbering != numbering {
-		return Open
+		return Out, false
 	}
 	at := int(slot - h.Plan.FirstSlot)
 	if at < 0 || at >= len(h.Plan.Roles) {
-		return Open
+		return Out, false
 	}
-	role := h.Plan.Roles[at]
+	return h.Plan.Roles[at], true
+}
+
+// Role is an instance's role now. A Resting one is Barred, until it may have woken with no controller to say so.
+func (h Held) Role(nowS float64, numbering uint64, slot Slot) Role {
+	role, planned := h.Planned(numbering, slot)
 	switch {
+	case !planned:
+		return Open
+	case role == Resting && (!h.Stale(nowS) || nowS-h.MadeAtS < float64(h.Plan.RestsEndS)):
+		return Barred
 	case !h.Unsteered(nowS) || role == Barred || role == Capped && !h.capsEnded(nowS):
 		return role
 	case role == Keeper || role == Spare:
 		return Keeper
 	case h.scheduledCap(nowS, slot):
 		return Capped
-	case h.Plan.Schedule == nil || h.Plan.Schedule.open(h.scheduleS(nowS), slot, h.Plan.Schedule.Groups[at], h.Lull):
+	case h.Plan.Schedule == nil || h.Plan.Schedule.open(h.scheduleS(nowS), slot, h.Plan.Schedule.Groups[slot-h.Plan.FirstSlot], h.Lull):
 		return Open
 	default:
 		return Closed

@@ -44,18 +44,19 @@ type Role uint8
 
 // The roles.
 const (
-	Out    Role = iota // down, silent or unknown: nothing is sent to it unless all else is full
-	Barred             // cordoned, or no longer in the roster: takes nothing
-	Closed             // takes only overflow and recoveries
-	Open               // takes any request that fits; in a prepared pool, those that would linger
-	Cohort             // takes short prompts for a few seconds, then closes until they are all done
-	Quick              // takes requests that end soon
-	Solo               // the same, and one that would linger if it is empty
-	Heavy              // takes the few requests that are most work
-	Keeper             // takes long contexts that are likely to return, and stays open in a cut
-	Spare              // a keeper that also takes a request that is to run alone, if it is empty
-	Capped             // Closed, on a feed that has no power for it: takes overflow only when no other instance can
-	Batch              // takes only short requests that can wait, so it is sure to empty in a cut
+	Out     Role = iota // down, silent or unknown: nothing is sent to it unless all else is full
+	Barred              // cordoned, or no longer in the roster: takes nothing
+	Closed              // takes only overflow and recoveries
+	Open                // takes any request that fits; in a prepared pool, those that would linger
+	Cohort              // takes short prompts for a few seconds, then closes until they are all done
+	Quick               // takes requests that end soon
+	Solo                // the same, and one that would linger if it is empty
+	Heavy               // takes the few requests that are most work
+	Keeper              // takes long contexts that are likely to return, and stays open in a cut
+	Spare               // a keeper that also takes a request that is to run alone, if it is empty
+	Capped              // Closed, on a feed that has no power for it: takes overflow only when no other instance can
+	Batch               // takes only short requests that can wait, so it is sure to empty in a cut
+	Resting             // on a machine that is to be switched off, or has been: takes nothing, and its gate may be silent
 )
 
 // Plan is the leader's decision for the next PeriodS. A published plan is never modified.
@@ -83,6 +84,9 @@ type Plan struct {
 	CapsEndS float32 `cbor:",omitempty"`
 	// SharedTier is set once engines have been seen to load contexts that other machines had read.
 	SharedTier bool `cbor:",omitempty"`
+	// Rests is the revision of the ledger's rests. RestsEndS is the plan's age at which Resting machines wake by themselves.
+	Rests     uint64  `cbor:",omitempty"`
+	RestsEndS float32 `cbor:",omitempty"`
 	// Schedule is nil if no command is in force or scheduled.
 	Schedule *Schedule
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/metering"
 	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/rest"
 )
 
 // estimator turns reports and meter readings into a forecast.Estimate. It decides nothing.
@@ -29,6 +30,7 @@ type estimator struct {
 	// hangs outlast a gate's restart, and its place in the roster.
 	hangs map[engine]hang
 
+	resting
 	contact contact
 	past    past
 	traffic traffic
@@ -47,9 +49,11 @@ type estimator struct {
 
 func (e *estimator) init(classes fleet.Classes, site model.Site) {
 	*e = estimator{classes: classes, routers: map[string]*routerState{}, hangs: map[engine]hang{}, power: metering.New(site)}
+	e.steward = rest.NewSteward(rest.Settings{})
 	names := append(classes.Pools(), unlisted)
 	for id, name := range names {
 		p := newPool(id, name, classes, &e.traffic)
+		p.hostW = site.HostWPerAccelerator
 		e.pools = append(e.pools, p)
 		e.latest.Pools = append(e.latest.Pools, &p.Pool)
 	}
@@ -110,6 +114,7 @@ func (e *estimator) estimate(nowS float64, commanded bool) *forecast.Estimate {
 
 func (e *estimator) observePower(nowS, elapsedS float64, commanded bool) {
 	e.markSilent(nowS)
+	e.markRests(nowS)
 	e.countSharedOnce(nowS)
 	e.findIslands(nowS)
 	e.followDrains(nowS, elapsedS)
@@ -129,7 +134,7 @@ func (e *estimator) observePower(nowS, elapsedS float64, commanded bool) {
 func (e *estimator) guessing(nowS float64) bool {
 	const stragglersS = 10
 	heard := 0
-	for _, m := range e.machines {
+	for _, m := range e.serving {
 		if m.heard {
 			heard++
 		}
@@ -137,13 +142,13 @@ func (e *estimator) guessing(nowS float64) bool {
 	if heard == 0 || e.firstHeardS == nil {
 		e.firstHeardS = &nowS
 	}
-	return 2*heard <= len(e.machines) && nowS-*e.firstHeardS < stragglersS
+	return 2*heard <= len(e.serving) && nowS-*e.firstHeardS < stragglersS
 }
 
 func (e *estimator) site() forecast.Site {
 	site := forecast.Site{
 		KW: e.power.KWIf(0), NowKW: e.power.NowKW(), UnconfirmedKW: e.power.MarginKW(), Credit: e.power.Credit(),
-		SettledGain: e.power.SettledGain(), MeterNoiseKW: e.power.MissKW(), AddCooling: e.power.AddCooling,
+		SettledGain: e.power.SettledGain(), MeterNoiseKW: e.power.MissKW(), AddCooling: e.power.AddCooling, StoppingKW: e.stoppingKW,
 	}
 	if e.contact.cutOff { // forecasts then start from the last reports
 		site.KW = e.power.KWIf(-e.power.SilentKW)

@@ -39,6 +39,7 @@ type machine struct {
 	classIDs []fleet.ClassID
 	// host is report.Instance's Host.
 	host uint32
+	rest machineRest
 }
 
 func (m *machine) silent(nowS float64) bool { return !m.heard || nowS-m.heardAtS > silentS }
@@ -69,7 +70,7 @@ func (m *machine) ownClass(index int, id fleet.ClassID) fleet.ClassID {
 
 // instance is two cache lines. A large fleet's planning is bound by memory.
 type instance struct {
-	silent, cordoned bool
+	silent, cordoned, resting bool
 	// uncounted is how many of its accelerators count with another instance that has them too.
 	uncounted uint16
 	loan      loan

@@ -10,6 +10,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/forecast"
 	"github.com/ebbgate/ebbgate/internal/core/metering"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/rest"
 )
 
 // MemoryFormat is the version of Memory. It is only a cache, so one of any other version is dropped.
@@ -45,6 +46,7 @@ type poolMemory struct {
 	Own, Spread   paceCounts
 
 	LongPrompts, LongContexts float64
+	Reserve                   rest.Reserve
 }
 
 // Memory returns a copy of what the planner has learned.
@@ -61,7 +63,7 @@ func (p *Planner) Memory() Memory {
 	}
 	for _, pool := range p.pools {
 		memory.Pools = append(memory.Pools, poolMemory{
-			pool.gains, pool.MeanW, pool.Vacant, pool.paces.own, pool.paces.spread, pool.LongPrompts, pool.LongContexts,
+			pool.gains, pool.MeanW, pool.Vacant, pool.paces.own, pool.paces.spread, pool.LongPrompts, pool.LongContexts, pool.reserve,
 		})
 		for _, i := range pool.all {
 			memory.Roles[i.Slot] = i.Role
@@ -111,7 +113,7 @@ func (p *Planner) Restore(receivedS float64, memory Memory) {
 		was := &memory.Pools[wasID]
 		pool.gains = was.Gains
 		pool.MeanW = was.MeanW
-		pool.Vacant = was.Vacant
+		pool.Vacant, pool.reserve = was.Vacant, was.Reserve
 		pool.LongPrompts, pool.LongContexts = was.LongPrompts, was.LongContexts
 		pool.long.prompts, pool.long.contexts = was.LongPrompts, was.LongContexts
 		pool.paces.own = was.Own

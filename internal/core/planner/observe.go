@@ -75,6 +75,8 @@ func (p *pool) observe(nowS, elapsedS float64, contact *contact, silentW func(*p
 		p.draw.Accelerators += i.Hardware.Profile.Accelerators
 		p.draw.IdleW += i.Hardware.Profile.IdleW
 		switch {
+		case i.away():
+			p.observeAway(i)
 		case i.silent && !i.machine.heard:
 			unheard = append(unheard, i)
 		case i.silent:
@@ -104,7 +106,7 @@ func (p *pool) observe(nowS, elapsedS float64, contact *contact, silentW func(*p
 		if i.uncounted > 0 {
 			p.countInPart(i, others)
 		}
-		if i.machine.heard {
+		if i.machine.heard || i.away() {
 			counted += i.countedShare()
 		}
 	}
@@ -180,7 +182,7 @@ func (p *pool) assumeLikeTheRest(unheard []*instance, heard float64) {
 
 // use counts an instance as usable, if it may take work.
 func (p *pool) use(i *instance) {
-	if i.cordoned || !i.up || p.name == unlisted && i.serves == nil {
+	if i.cordoned || i.resting || !i.up || p.name == unlisted && i.serves == nil {
 		i.takeOut()
 		return
 	}
@@ -247,7 +249,10 @@ func (p *pool) assumeDrawing(i *instance, watts float64) {
 
 func (i *instance) takeOut() {
 	i.Role = plan.Out
-	if i.cordoned {
+	if i.resting {
+		i.Role = i.restingRole()
+	}
+	if i.cordoned && i.Role != plan.Resting {
 		i.Role = plan.Barred
 	}
 }

@@ -61,7 +61,7 @@ func (p *Planner) inPlaceKW(baselineKW, afterS float64) float64 {
 	if !p.latest.Learned {
 		return 0
 	}
-	return p.allocator.Deepest().WholeKW(baselineKW-p.unofferedKW(), afterS)
+	return p.allocator.DeepestInTime().WholeKW(baselineKW-p.unofferedKW(), afterS)
 }
 
 // withNoticeKW is the firm cut for a command that is recorded at least plan.NoticeS before its start.

@@ -45,7 +45,7 @@ func (p *Planner) renewOutlook() {
 	p.outlook.NeededInstances = map[fleet.Pool]int{}
 	for _, pool := range p.pools {
 		if needed := a.NeededInstances(pool.ID); needed > 0 && pool.name != unlisted {
-			p.outlook.NeededInstances[pool.name] = needed + pool.revisions.openInstances()
+			p.outlook.NeededInstances[pool.name] = p.neededWithRests(pool, needed+pool.revisions.openInstances())
 		}
 	}
 	if a.Save {

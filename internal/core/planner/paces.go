@@ -93,7 +93,7 @@ func (c *paceCounts) add(pace float64, long bool) {
 
 // renew gives the pool its quantiles.
 func (c *paces) renew(p *forecast.Pool) {
-	c.spreading = p.Spread()
+	c.spreading = p.SpreadOver(float64(len(p.Instances) + p.Rest.Out))
 	p.Paces, p.SpreadPaces = c.own.quantiles(p), c.spread.quantiles(p)
 }
 

@@ -29,7 +29,7 @@ type past struct {
 // A restart of every process gives the same reports otherwise.
 func (e *estimator) hearOfBoot(nowS float64, m *machine, gate *report.Gate) {
 	p := &e.past
-	if p.watchedToS == nil || !(gate.HostUpS > 0) {
+	if p.watchedToS == nil || !(gate.HostUpS > 0) || e.ledger.Record.Has(m.name) {
 		return
 	}
 	accelerators := 0
@@ -75,7 +75,7 @@ func (p *past) withDowntime(nowS float64, m *machine, gate *report.Gate) []float
 func (e *estimator) recallPast(nowS float64) []metering.Sample {
 	const enoughShare = 0.9
 	p := &e.past
-	if p.recalled || p.tellers == 0 || nowS > p.firstToldAtS+recallS || float64(p.tellers) < enoughShare*float64(len(e.machines)) {
+	if p.recalled || p.tellers == 0 || nowS > p.firstToldAtS+recallS || float64(p.tellers) < enoughShare*float64(len(e.serving)) {
 		return nil
 	}
 	p.recalled = true

@@ -17,6 +17,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/forecast"
 	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/rest"
 )
 
 // Settings are the operator's choices.
@@ -37,6 +38,7 @@ type Settings struct {
 	// RampUpKWPerS is a standing limit on how fast its power may rise, or 0 for none.
 	RampUpKWPerS float64
 	Feeds        []fleet.Feed
+	Rest         rest.Settings
 	// Canaries has, for each pool, the shares of its requests that some revisions should get.
 	Canaries map[fleet.Pool]map[string]float64
 	// Here names the site and its area, and Peers the sites that it trusts.
@@ -68,6 +70,7 @@ func New(settings Settings) *Planner {
 	p := &Planner{}
 	settings.Site.Limited = settings.LimitKW > 0
 	p.init(settings.Classes, settings.Site)
+	p.steward = rest.NewSteward(settings.Rest)
 	p.initFeeds(settings.Feeds, settings.Site)
 	for _, pool := range p.pools {
 		pool.revisions = newRevisions(settings.Canaries[pool.name])
@@ -98,6 +101,8 @@ type Decision struct {
 	Status Status
 	// Kinds is for routers. It is the same table until there is a new one.
 	Kinds *estimate.Table
+	// Rests is what the ledger should record, or nil.
+	Rests *rest.Change
 }
 
 // Step plans for the next plan.PeriodS. order is nil when no command is in force or being released.
@@ -154,11 +159,12 @@ func (p *Planner) Step(nowS float64, order *plan.Order) Decision {
 		p.renewOutlook()
 		p.peers.forecastShare = p.peerRoomShare()
 	}
+	rests := p.planRests(nowS, next)
 	status := p.status(nowS, &choice)
 	status.UncountedKW = uncountedKW
 	p.power.FollowUncut(status.UncutKW)
 	status.Limits = p.limits(nowS, &status, feedLimits)
-	return Decision{Plan: next, Loads: loads, Status: status, Kinds: p.traffic.kinds}
+	return Decision{Plan: next, Loads: loads, Status: status, Kinds: p.traffic.kinds, Rests: rests}
 }
 
 // withEarlierFalls copies an order into the terms of the estimate, which adds back other load that has gone off since the highest baseline.

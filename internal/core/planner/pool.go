@@ -11,6 +11,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/metering"
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/rest"
 )
 
 const (
@@ -44,7 +45,10 @@ type pool struct {
 	overlap   overlap
 	workers   workers
 	long      longPrompts
-	searches  searches
+	reserve   rest.Reserve
+	// hostW is the site's power for each accelerator's host.
+	hostW    float64
+	searches searches
 
 	// shared counts the usable instances with work from outside Ebbgate.
 	shared int

@@ -63,7 +63,7 @@ func (m *machine) store(states []report.Instance) {
 		i.Load, i.roomTokens = state.Load, state.RoomTokens
 		i.Foreign = int32(min(state.Foreign, math.MaxInt32))
 		i.keptTokens, i.hotTokens = state.KeptTokens, state.HotTokens
-		i.KVTokens = state.KVTokens
+		i.KVTokens, m.rest.cleared = state.KVTokens, state.Cleared
 		i.modelW = state.ModelW
 		i.measuredW = state.MeasuredW
 		i.reportedSlowdown = state.Slowdown

@@ -49,6 +49,7 @@ func (e *estimator) SetRoster(roster plan.Roster) {
 		pool.adoptInstances()
 		pool.revisions.find(pool.name, &roster)
 	}
+	e.serving = e.machines
 	e.findWorkers()
 	e.findShared()
 	e.findFeeds()

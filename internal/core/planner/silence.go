@@ -14,18 +14,18 @@ import (
 // obeyed reports whether plans are reaching most gates. If not, what the fleet does says nothing about them.
 func (e *estimator) obeyed(nowS float64) bool {
 	current := 0
-	for _, m := range e.machines {
+	for _, m := range e.serving {
 		if nowS-m.versionAtS < silentS {
 			current++
 		}
 	}
-	return 2*current > len(e.machines)
+	return 2*current > len(e.serving)
 }
 
 // inReach reports whether a new command would be carried out: some gates report, and most of those get plans.
 func (e *estimator) inReach(nowS float64) bool {
 	reporting, current := 0, 0
-	for _, m := range e.machines {
+	for _, m := range e.serving {
 		if m.silent(nowS) {
 			continue
 		}
@@ -90,7 +90,7 @@ const (
 func (e *estimator) findIslands(nowS float64) {
 	var fallen []*machine
 	quiet := 0
-	for _, m := range e.machines {
+	for _, m := range e.serving {
 		if !m.heard || nowS-m.heardAtS > silentS/2 {
 			quiet++
 		}
@@ -104,7 +104,7 @@ func (e *estimator) findIslands(nowS float64) {
 			m.stranding = judged
 		}
 	}
-	if len(fallen) == 0 || 2*quiet > len(e.machines) || e.routersReachAll(nowS) {
+	if len(fallen) == 0 || 2*quiet > len(e.serving) || e.routersReachAll(nowS) {
 		return // it is this controller that is cut off, from most of the fleet or from just these
 	}
 	for _, r := range e.routers {
@@ -135,7 +135,7 @@ func (e *estimator) routersReachAll(nowS float64) bool {
 // followDrains counts the time in which silent machines are known not to be paused. They get no new work, so their answers run out.
 func (e *estimator) followDrains(nowS, elapsedS float64) {
 	reached := e.routersReachAll(nowS)
-	for _, m := range e.machines {
+	for _, m := range e.serving {
 		if !m.silent(nowS) {
 			m.drainedForS = 0
 		} else if reached {
@@ -182,7 +182,7 @@ func (g *guesses) check(nowS float64, i *instance, watts float64, draw *metering
 func (e *estimator) exposedKW(nowS float64) float64 {
 	const quietS, shownS = 2.5 * plan.PeriodS, plan.StaleS + 2
 	watts := 0.0
-	for _, m := range e.machines {
+	for _, m := range e.serving {
 		planAgeS := nowS - m.versionAtS
 		if m.heard && planAgeS < shownS && (planAgeS > plan.OverdueS || nowS-m.heardAtS > quietS) {
 			for _, i := range m.instances {

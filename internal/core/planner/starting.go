@@ -18,7 +18,7 @@ func (m *machine) noteStart(nowS float64, states []report.Instance) {
 
 // starting counts the gates that are starting. If they are most, no plan has packed their work, and wakingKW is what their idle instances may add.
 func (e *estimator) starting(nowS float64) (gates int, wakingKW float64) {
-	for _, m := range e.machines {
+	for _, m := range e.serving {
 		if nowS >= m.startingUntilS {
 			continue
 		}
@@ -29,7 +29,7 @@ func (e *estimator) starting(nowS float64) (gates int, wakingKW float64) {
 			}
 		}
 	}
-	if 2*gates <= len(e.machines) {
+	if 2*gates <= len(e.serving) {
 		return gates, 0
 	}
 	return gates, wakingKW

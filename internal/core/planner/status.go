@@ -10,6 +10,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/forecast"
 	"github.com/ebbgate/ebbgate/internal/core/metering"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/rest"
 )
 
 // State is where the site is in a command's life.
@@ -80,6 +81,9 @@ type Status struct {
 	Forecast []ForecastPoint `json:"forecast"`
 	Service  Service         `json:"service"`
 	Backlog  Backlog         `json:"backlog"`
+	Rest     *rest.Status    `json:"rest,omitempty"`
+	// RestingGates counts the gates that are silent because their machines rest.
+	RestingGates int `json:"-"`
 	// Canaries has the revisions that have weights.
 	Canaries []RevisionStatus `json:"canaries,omitempty"`
 	// Activity has one entry a slot.
@@ -110,6 +114,7 @@ const (
 	Silent
 	Down
 	Cordoned
+	Resting
 )
 
 // PoolStatus counts one pool's instances by activity.
@@ -121,6 +126,8 @@ type PoolStatus struct {
 	Silent   int        `json:"silent"`
 	Down     int        `json:"down"`
 	Cordoned int        `json:"cordoned"`
+	// Resting counts those on machines that have been closed to rest, are off, or are not yet back.
+	Resting int `json:"resting"`
 	// Shared counts instances that also take work from outside Ebbgate, which the offer leaves out.
 	Shared   int  `json:"shared"`
 	Prepared bool `json:"prepared"`
@@ -157,6 +164,7 @@ func (p *Planner) status(nowS float64, choice *allocate.Choice) Status {
 	if !p.allocator.Hold.Free {
 		status.UncutKW = p.allocator.UncutKW()
 	}
+	status.Rest, status.RestingGates = p.restState, len(p.machines)-len(p.serving)
 	status.Canaries = p.describeRevisions()
 	p.describeFleet(choice, &status)
 	p.describeNodes(nowS, &status)
@@ -195,7 +203,7 @@ func (p *Planner) describeFleet(choice *allocate.Choice, status *Status) {
 
 // describePool counts some instances, and notes the activity of each.
 func (s *Status) describePool(name fleet.Pool, instances []*instance) PoolStatus {
-	var counts [Cordoned + 1]int
+	var counts [Resting + 1]int
 	for _, i := range instances {
 		s.Activity[i.Slot] = i.activity()
 		counts[s.Activity[i.Slot]]++
@@ -203,12 +211,16 @@ func (s *Status) describePool(name fleet.Pool, instances []*instance) PoolStatus
 	groups, ranks := countGroups(instances)
 	return PoolStatus{
 		Pool: name, Open: counts[Open], Draining: counts[Draining], Idle: counts[Idle], Silent: counts[Silent],
-		Down: counts[Down], Cordoned: counts[Cordoned], Groups: groups, Ranks: ranks,
+		Down: counts[Down], Cordoned: counts[Cordoned], Resting: counts[Resting], Groups: groups, Ranks: ranks,
 	}
 }
 
 func (i *instance) activity() Activity {
 	switch {
+	case i.resting && i.Running() > 0 && !i.silent:
+		return Draining
+	case i.away() || i.resting && !i.silent:
+		return Resting
 	case i.silent:
 		return Silent
 	case i.Role == plan.Out:
@@ -243,7 +255,7 @@ func (p *Planner) describeNodes(nowS float64, status *Status) {
 			status.OldPlan = append(status.OldPlan, name)
 		}
 	}
-	for _, m := range p.machines {
+	for _, m := range p.serving {
 		describe(m.name, m.silent(nowS), m.version)
 	}
 	for name, r := range p.routers {

@@ -85,6 +85,8 @@ type Instance struct {
 	MayShare bool   `cbor:"41,keyasint,omitempty"`
 	// Untested is set while an engine has yet to pass its gate's tests, which a cut puts off. It may be up, and yet hang.
 	Untested bool `cbor:"42,keyasint,omitempty"`
+	// Cleared, unless 0, is the revision of the rests by which its gate takes no work, has none, and has passed on what it keeps.
+	Cleared uint64 `cbor:"71,keyasint,omitempty"`
 
 	// Admitted counts the requests that were committed since the last report, and Declined the proposals that found no room.
 	Admitted uint32 `cbor:"12,keyasint,omitempty"`

@@ -1,6 +1,8 @@
 package rest
 
 import (
+	"fmt"
+	"strings"
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
@@ -56,4 +58,54 @@ func (s *Status) Count(state State) (count int) {
 		}
 	}
 	return count
+}
+
+// Status describes the last Step's site. The caller adds what only the planner knows: the reserves, and the kW.
+func (s *Steward) Status(machines []*Machine) *Status {
+	status := &Status{Mode: s.settings.Mode, HookHeard: s.HookHeard(), Machines: []MachineStatus{}, CouldRest: []string{}}
+	var stuck, unread, failed, shunned []string
+	for _, m := range machines {
+		if _, found := s.shunned[m.Name]; found {
+			shunned = append(shunned, m.Name)
+		}
+		state, reading := s.State(m.Name, m.Up), s.Reading(m.Name)
+		if state == Awake {
+			continue
+		}
+		status.Machines = append(status.Machines, MachineStatus{m.Name, state, s.ledger.Record.All()[m.Name].Since, reading.Power, reading.Problem})
+		if state.orderedOff() {
+			status.WakeAt = s.ledger.Record.WakeAt
+		}
+		switch {
+		case state == Stuck:
+			stuck = append(stuck, m.Name)
+		case reading.Problem != "":
+			failed = append(failed, m.Name)
+		case state == Stopping && s.SinceS(m.Name) > stoppingS:
+			unread = append(unread, m.Name)
+		}
+	}
+	for _, m := range s.could {
+		status.CouldRest = append(status.CouldRest, m.Name)
+	}
+	if s.nowS-s.beganS > hookS && !status.HookHeard && s.ledger.Records && (s.settings.Mode.Rests() || !s.AllAwake()) {
+		status.Problems = append(status.Problems, "the power hook does not answer, so no machine begins to rest, and those that rest wake only at their time")
+	}
+	status.warn(stuck, "have not come back from a rest, so check their consoles, or retire them")
+	status.warn(failed, "could not be switched or read by the power hook")
+	status.warn(unread, "were ordered off, and have not been read to be off")
+	status.warn(shunned, "did not clear or did not stay off, and are not rested for now")
+	return status
+}
+
+func (s *Status) warn(names []string, problem string) {
+	const named = 3
+	if len(names) == 0 {
+		return
+	}
+	list := strings.Join(names[:min(len(names), named)], ", ")
+	if len(names) > named {
+		list += fmt.Sprintf(" and %d more", len(names)-named)
+	}
+	s.Problems = append(s.Problems, fmt.Sprintf("these machines %s: %s", problem, list))
 }

@@ -46,8 +46,7 @@ func EndpointURLs(endpoints []Endpoint) []string {
 	return each(endpoints, func(e Endpoint) string { return e.URL })
 }
 
-// Manifest describes the cluster as it is now.
-func (c *Cluster) Manifest() Manifest {
+func (c *Cluster) manifest() Manifest {
 	endpoint := func(p *Process) Endpoint { return Endpoint{URL: cmp.Or(p.frontURL, p.URL), PID: p.PID(), Name: p.Name} }
 	return Manifest{
 		Routers:     each(c.Routers, endpoint),

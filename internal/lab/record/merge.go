@@ -10,8 +10,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-
-	"github.com/fxamacker/cbor/v2"
 )
 
 // maxLineBytes fits a fault that lists every instance of ten Larkspurs.
@@ -101,10 +99,7 @@ func openSource(path string) (*source, error) {
 		return nil, err
 	}
 	var text io.Reader = file
-	switch filepath.Ext(path) {
-	case filepath.Ext(HostFile):
-		text = &columnReader{blocks: cbor.NewDecoder(file)}
-	case ".gz":
+	if filepath.Ext(path) == ".gz" {
 		text, err = gzip.NewReader(file)
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())

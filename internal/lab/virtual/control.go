@@ -82,6 +82,7 @@ func (w *world) newLoop() *loop.Loop {
 		}
 		settings.CommitmentKW, settings.FlexAheadShare = w.scenario.CommitmentKW, w.scenario.FlexAheadShare
 		settings.LimitKW, settings.RampUpKWPerS, settings.Feeds = w.scenario.LimitKW, w.scenario.RampUpKWPerS, w.feedSettings()
+		settings.Rest = w.restSettings()
 		settings.Here, settings.Peers = locations(w.scenario)
 		if allowed := w.scenario.LatencyAllowance; allowed != nil {
 			settings.Allowances = fleet.Allowances(*allowed)
@@ -115,6 +116,7 @@ func (w *world) startControl() {
 	}
 	w.pollMeter()
 	w.every(0, tickS, w.tick)
+	w.startHook()
 	w.every(0.01, meterPollS, w.pollMeter)
 	if w.run.PlannedFaults > 0 {
 		w.every(0.02, tickS, w.checkQuorum)
@@ -201,6 +203,7 @@ func (w *world) tick() {
 	}
 	if leader := w.serving(); leader != nil {
 		w.followClockStep()
+		w.recordRests(leader)
 		if len(leader.account.Started) > 0 || w.control.log.Lapsed(w.siteTime()) {
 			_ = w.commit(command.Entry{}) // an entry that only lets time pass cannot fail
 		}
@@ -291,7 +294,7 @@ func (w *world) tellControllers(by *controller, decision *loop.Decision) {
 			continue
 		}
 		if decision.Handover != nil {
-			w.keep(member, &handover{decision.Handover, len(w.machines) - len(decision.Account.DeadGates)})
+			w.keep(member, &handover{decision.Handover, len(w.machines) - len(decision.Account.DeadGates) - decision.Account.RestingGates})
 		}
 		if !decision.Withheld {
 			member.plannedAtS = w.nowS

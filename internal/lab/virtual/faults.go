@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/prefix"
+	"github.com/ebbgate/ebbgate/internal/core/rest"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/facility"
@@ -195,7 +196,7 @@ func (w *world) forget(n scenario.Node, diskToo bool) {
 	case scenario.Machine:
 		m := w.machines[n.Index]
 		m.forget()
-		m.contexts = prefix.Directory{}
+		m.contexts, m.latch = prefix.Directory{}, rest.Latch{}
 		for _, in := range m.instances {
 			in.crash()
 			in.boot()

@@ -10,6 +10,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/prefix"
 	"github.com/ebbgate/ebbgate/internal/core/report"
+	"github.com/ebbgate/ebbgate/internal/core/rest"
 	"github.com/ebbgate/ebbgate/internal/core/run"
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
@@ -30,6 +31,7 @@ type machine struct {
 	packets   packets
 	contexts  prefix.Directory
 	power     switchboard.State
+	latch     rest.Latch
 	// awakeS is the gate's awake clock at clockedS.
 	awakeS, clockedS float64
 }

@@ -53,6 +53,7 @@ func (m *machine) reportInto(nowS float64, states []report.Instance) report.Gate
 	if sense {
 		m.sensedS = nowS
 	}
+	cleared := m.cleared()
 	for i, in := range m.instances {
 		stats := in.catchUp()
 		if len(in.runs) > 0 && (stats.Steps == in.reportedSteps || stats.Waiting > 0 || in.account.Lags(nowS, in.runs[0].ticket)) {
@@ -64,7 +65,7 @@ func (m *machine) reportInto(nowS float64, states []report.Instance) report.Gate
 		}
 		in.account.ReportInto(nowS, &states[i])
 		states[i].MeasuredW = float32(in.sensor.W())
-		states[i].Hung = in.state.Health() == health.Hung
+		states[i].Hung, states[i].Cleared = in.state.Health() == health.Hung, cleared
 	}
 	gate := m.reporter.Report(nowS, m.held, states)
 	gate.Name = m.name

@@ -50,6 +50,9 @@ type reservation struct {
 
 func (in *instance) propose(r *request, proposal *wire.Proposal) (*reservation, wire.Reply) {
 	m, now := in.machine, in.now()
+	if m.latch.Shut() {
+		return nil, wire.Reply{Refusal: fleet.RefusedClosed, Draining: m.stopped > 0}
+	}
 	ticket, refusal, load := in.state.Propose(now, &proposal.Proposal, false, m.held, m.seat, in.position)
 	if refusal == fleet.RefusedPrefill { // tokens only add slack, so the account need hear of the latest only now
 		in.catchUp()

@@ -117,7 +117,7 @@ func (w *world) watchReach() {
 		w.fillQueues()
 		for _, r := range w.routers {
 			if r.running() {
-				for _, gate := range r.core.Reach.Tick() {
+				for _, gate := range r.core.Pings(w.nowS) {
 					r.ping(gate)
 				}
 			}

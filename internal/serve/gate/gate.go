@@ -105,7 +105,8 @@ type Gate struct {
 	draining atomic.Bool
 	stopped  atomic.Bool
 	// keeps is set from when it joins the roster until it has passed on its answers.
-	keeps atomic.Bool
+	keeps   atomic.Bool
+	resting resting
 	// transfers is set while the gate passes its finished answers on. handedOver is set once a stopping gate has done so.
 	transfers  atomic.Pointer[transfers]
 	handedOver atomic.Bool
@@ -176,6 +177,7 @@ func (g *Gate) Report(nowS float64) []report.Instance {
 			states[index].Foreign = max(states[index].Foreign, 1)
 		}
 		in.mu.Unlock()
+		states[index].Cleared = g.resting.cleared()
 		if g.MeasuredW != nil {
 			states[index].MeasuredW = g.MeasuredW(nowS, g.Machine.Engines[index].GPUs)
 		}

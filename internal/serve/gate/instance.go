@@ -225,7 +225,7 @@ func (in *instance) propose(propose *wire.Proposal, view *feed.View) (*run, wire
 		reply.Load = in.account.Load()
 		return nil, reply
 	}
-	if view.Left { // only a router with an old roster asks
+	if view.Left || in.gate.resting.shut() { // only a router with an old roster or plan asks
 		reply.Refusal, reply.Load = fleet.RefusedClosed, in.account.Load()
 		return nil, reply
 	}

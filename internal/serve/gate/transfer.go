@@ -88,6 +88,7 @@ func (g *Gate) serveUntil(ctx context.Context, routers func() []io.Writer) {
 	var seatedS float64
 	g.Clock.Every(ctx, plan.PeriodS, func() {
 		view, nowS := g.feed.View(), g.Clock.NowS()
+		g.followRest(ctx, view, routers)
 		switch {
 		case view.Seat != plan.Seat{}:
 			seatedS = nowS
@@ -113,7 +114,9 @@ func (g *Gate) handOver(ctx context.Context, routers func() []io.Writer) {
 		}
 		r.mu.Unlock()
 	}
-	g.passOn(ctx, routers)
+	if g.resting.cleared() == 0 {
+		g.passOn(ctx, routers)
+	}
 	g.keeps.Store(false)
 }
 
@@ -128,8 +131,8 @@ func (g *Gate) newTransfers() *transfers {
 	return e
 }
 
-// passOn beckons routers until the gate's finished answers have been passed on, or cannot be.
-func (g *Gate) passOn(ctx context.Context, routers func() []io.Writer) {
+// passOn beckons routers until the gate's finished answers have been passed on, or cannot be. It reports whether all were.
+func (g *Gate) passOn(ctx context.Context, routers func() []io.Writer) bool {
 	e := g.newTransfers()
 	g.transfers.Store(e)
 	defer g.transfers.Store(nil)
@@ -141,9 +144,11 @@ func (g *Gate) passOn(ctx context.Context, routers func() []io.Writer) {
 		gatelink.Beckon(linked[rand.IntN(len(linked))])
 		g.Clock.Sleep(ctx, core.TickS/2)
 	}
-	if open, passed := e.count(); open > 0 && ctx.Err() == nil {
+	open, passed := e.count()
+	if open > 0 && ctx.Err() == nil {
 		g.Log.Warn("no other gate took over some finished answers, so repeats of their idempotency keys will fail", "passed", passed, "lost", open)
 	}
+	return open == 0
 }
 
 // serveCollect gives a router one answer to pass on, if there is any.

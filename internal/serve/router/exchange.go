@@ -82,7 +82,7 @@ func (rt *Router) watchReach(ctx context.Context) {
 	rt.Clock.Every(ctx, max(reach.TickS, reach.TickS*rt.Clock.Scale()/2), func() {
 		trips := rt.heartbeats.trips()
 		rt.decide(func(nowS float64) {
-			for _, gate := range rt.core.Reach.Tick() {
+			for _, gate := range rt.core.Pings(rt.Clock.NowS()) {
 				go rt.ping(ctx, gate, rt.core.PingWait(gate))
 			}
 			rt.watchPath(nowS, trips)

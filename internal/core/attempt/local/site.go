@@ -51,6 +51,8 @@ type Site struct {
 	held      plan.Held
 	numbering uint64
 	members   []plan.Member
+	// awake has the gates that Reach was given, once any machine has rested.
+	awake []reach.Gate
 	// hadGates stays set once any roster has had a gate.
 	hadGates bool
 	// models has an entry for each model of the roster.
@@ -81,6 +83,8 @@ func (s *Site) SetRoster(roster plan.Roster) {
 	s.noteModels(&roster)
 	s.numbering, s.members = roster.Numbering, roster.Members
 	s.Reach.SetGates(s.Gates.all)
+	s.awake = nil
+	s.followRests(s.held.MadeAtS)
 }
 
 // SetPlan replaces the plan.
@@ -90,6 +94,7 @@ func (s *Site) SetPlan(held plan.Held) {
 	}
 	s.held = held
 	s.Placer.SetPlan(held)
+	s.followRests(held.MadeAtS)
 }
 
 // Plan is the last one that the router was given.

@@ -1,0 +1,78 @@
+package allocate
+
+import (
+	"math"
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/forecast"
+	"github.com/ebbgate/ebbgate/internal/core/rest"
+)
+
+// restLever switches off the machines that the reserve does not need. It has one step, which says only that machines may rest:
+// RestLackKW says how many must, as packing does for instances. A machine that rests has left the estimate, so there is nothing
+// to undo here. rest.Steward wakes it.
+func restLever() *lever {
+	return &lever{
+		name: "rest", harm: 100, actS: forecast.RestS + forecast.HeldFromS, undoS: 1,
+		next: func(float64) float64 { return 1 },
+		tell: func(float64, *Routing) {},
+		weigh: func(e *forecast.Estimate) (most float64) {
+			if slices.ContainsFunc(e.Pools, func(p *forecast.Pool) bool { return p.Rest.Spare > 0 }) {
+				return 1
+			}
+			return 0
+		},
+		pull: func(e *forecast.Estimate, use float64, a *forecast.Allocation) {
+			a.Resting = make([]forecast.Resting, len(e.Pools))
+			for id, p := range e.Pools {
+				a.Resting[id] = forecast.Resting{Count: int(use * float64(p.Rest.Spare)), SavedW: p.Rest.SavedW, InS: forecast.RestS}
+			}
+		},
+		mostInRelease: func(*release) float64 { return 0 },
+	}
+}
+
+// RestLackKW is how much more the site's ceiling and its commands in force need than all the quicker levers give, once the machines
+// that are stopping have stopped. It is negative if they leave room, and infinitely so if there are none.
+func (a *Allocator) RestLackKW() float64 {
+	// The fall must be in place soon after it can be. Running answers and cooling give more later, and milder levers then ease.
+	const aheadS = 150
+	limits := a.siteLimits()
+	for _, order := range a.order.All() {
+		if a.f.NowS < order.EndS {
+			limits = append(limits, a.commandLimit(order))
+		}
+	}
+	if len(limits) == 0 {
+		return math.Inf(-1)
+	}
+	noise := a.steering(commandTier).Noise
+	noise.KW = max(noise.KW, a.steering(standingTier).Noise.KW)
+	return a.Deepest().At(aheadS).Above(forecast.MomentDeviations) - lowestAimKW(limits, a.f.NowS+aheadS, noise)
+}
+
+// RestNeed is what a pool's reserve is sized by, as of the last Step.
+func (a *Allocator) RestNeed(p *forecast.Pool) rest.Need {
+	// Brief requests run alone, on instances beside the lanes.
+	const briefShare = 1.15
+	if len(p.Instances) == 0 {
+		return rest.Need{}
+	}
+	d := &a.ladder
+	// With every peer lost, guests go and work that can wait does. Flexible work must fit in its first pool, and where it is now.
+	homebound := d.each(func(l *lever) float64 { return boolUse(l.fine || l.inEveryCut) })
+	degraded := d.greater(homebound, d.only(a.chosen.uses, degrades))
+	return rest.Need{
+		Own:   max(p.SteadyFewest(d.pull(homebound).Moves), p.SteadyFewest(d.pull(degraded).Moves)) + float64(p.Pinned),
+		Here:  p.SteadyFewest(a.chosen.Moves) + float64(p.Pinned),
+		Cut:   p.SteadyFewest(a.inDeepestCut().Moves) + float64(p.Pinned),
+		Paced: briefShare * float64(a.Lanes[p.ID].Least),
+	}
+}
+
+func boolUse(pulled bool) float64 {
+	if pulled {
+		return 1
+	}
+	return 0
+}

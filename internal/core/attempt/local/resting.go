@@ -1,0 +1,33 @@
+package local
+
+import (
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/reach"
+)
+
+// Pings is Reach's Tick.
+func (s *Site) Pings(nowS float64) []reach.Gate {
+	if s.held.Stale(nowS) {
+		s.followRests(nowS)
+	}
+	return s.Reach.Tick()
+}
+
+// followRests keeps the gates of resting machines out of Reach. Over half of a site may rest, and so many silent gates would
+// pass for an island, and be dialled for hours. They come back once they may have woken, with or without a plan that says so.
+func (s *Site) followRests(nowS float64) {
+	if s.awake == nil && (s.held.Plan == nil || s.held.Plan.Rests == 0) {
+		return
+	}
+	awake := slices.DeleteFunc(slices.Clone(s.Gates.all), func(gate reach.Gate) bool {
+		slot := s.Gates.slots[gate]
+		planned, _ := s.held.Planned(s.numbering, slot)
+		return planned == plan.Resting && s.held.Role(nowS, s.numbering, slot) == plan.Barred
+	})
+	if !slices.Equal(awake, s.awake) {
+		s.awake = awake
+		s.Reach.SetGates(awake)
+	}
+}

@@ -1,0 +1,319 @@
+package planner
+
+import (
+	"math"
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/forecast"
+	"github.com/ebbgate/ebbgate/internal/core/metering"
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/rest"
+)
+
+// This file joins rest.Steward to the estimate. A machine that is not awake leaves its pool's Instances, as a cordoned one does,
+// so that nothing which counts room can count on it.
+
+const (
+	// A machine is taken to draw bootW more than idle for each accelerator while it wakes, give or take bootLeewayW. Both are assumed.
+	bootW, bootLeewayW = 50.0, 100.0
+	// shownS after a machine has been read to be off, a meter has shown it.
+	shownS = 10.0
+	// offeredRestShare of what more rests would save is offered: the reserve may grow, and a machine may fail to empty or to stop.
+	offeredRestShare = 0.9
+	// surgeShare of the site's power is how far wakes that can wait may take it over its power with every machine on.
+	surgeShare = 0.005
+	// With no machine allowed to rest, status says every couldRestS which ones could.
+	couldRestS = 10.0
+)
+
+// resting is the estimator's part in rests.
+type resting struct {
+	steward *rest.Steward
+	ledger  rest.Ledger
+	// serving has the machines that should report: all but those that have been ordered off, and are not back.
+	serving []*machine
+	// marked is set while any machine's state is not rest.Awake.
+	marked    bool
+	steppedS  float64
+	restState *rest.Status
+	// closingKW is what the machines that are closing would save. It is part of forecast.Site's StoppingKW.
+	closingKW, stoppingKW float64
+}
+
+// machineRest is one machine's.
+type machineRest struct {
+	state rest.State
+	// away is set if it has been ordered off, and its gate does not report an engine that serves. powered is set if it is known to be on.
+	away, powered bool
+	cleared       uint64
+}
+
+// SetRests gives the ledger's rests for the next Step.
+func (e *estimator) SetRests(ledger rest.Ledger) { e.ledger = ledger }
+
+// Readings takes the answer of the power hook's side.
+func (e *estimator) Readings(nowS float64, readings rest.Readings) { e.steward.Read(nowS, readings) }
+
+func (m *machine) up(nowS float64) bool {
+	return !m.silent(nowS) && slices.ContainsFunc(m.instances, func(i *instance) bool { return i.up })
+}
+
+// markRests gives each machine its state for this plan.
+func (e *estimator) markRests(nowS float64) {
+	e.steward.Follow(nowS, e.ledger)
+	if e.steward.AllAwake() && !e.marked {
+		e.serving = e.machines
+		return
+	}
+	e.marked, e.serving = false, make([]*machine, 0, len(e.machines))
+	for _, p := range e.pools {
+		p.Rest.Out = 0
+	}
+	for _, m := range e.machines {
+		up := m.up(nowS)
+		r := &m.rest
+		r.state = e.steward.State(m.name, up)
+		r.away = r.state != rest.Awake && r.state != rest.Closing && r.state != rest.Clearing && !up
+		r.powered = !m.silent(nowS) || (r.state == rest.Waking || r.state == rest.Stuck) && e.steward.Reading(m.name).Power == rest.PowerOn
+		if e.marked = e.marked || r.state != rest.Awake; !r.away {
+			e.serving = append(e.serving, m)
+		}
+		for _, i := range m.instances {
+			if i.resting = r.state != rest.Awake; i.resting {
+				i.pool.Rest.Out++
+			}
+		}
+	}
+}
+
+func (i *instance) away() bool { return i.resting && i.machine.rest.away }
+
+// restingRole is that of an instance whose machine is not awake.
+func (i *instance) restingRole() plan.Role {
+	if i.machine.rest.state == rest.Closing {
+		return plan.Out
+	}
+	return plan.Resting
+}
+
+// awayDraw takes an instance whose machine has been ordered off to be idle, and leaves it to a meter to show that it draws less.
+// So a rest counts only as far as a meter shows it, whatever the hook says.
+func (i *instance) awayDraw() metering.Draw {
+	profile, r := &i.Hardware.Profile, &i.machine.rest
+	idleW, count := i.pool.IdleGain*profile.IdleW, float64(profile.Accelerators)
+	draw := metering.Draw{AcceleratorW: idleW, SilentAccelerators: profile.Accelerators}
+	switch {
+	case r.state == rest.Waking && r.powered:
+		draw.AcceleratorW += bootW * count
+		draw.SilentLessW, draw.SilentMoreW = bootLeewayW*count, bootLeewayW*count
+	case r.powered:
+		draw.SilentLessW, draw.SilentMoreW = bootLeewayW*count, bootLeewayW*count
+	default:
+		draw.RestingW = idleW + i.pool.hostW*count
+		draw.SilentLessW = draw.RestingW
+		if r.state == rest.Waking || r.state == rest.Stuck {
+			draw.SilentMoreW = bootLeewayW * count
+		}
+	}
+	draw.RecentW = draw.AcceleratorW
+	return draw
+}
+
+// observeAway accounts for such an instance.
+func (p *pool) observeAway(i *instance) {
+	i.takeOut()
+	i.Answers = i.Answers[:0]
+	delete(p.guesses, i.Slot)
+	p.draw.Add(i.awayDraw())
+}
+
+// planRests follows the allocator's Step, and returns what the ledger should record.
+func (p *Planner) planRests(nowS float64, next *plan.Plan) *rest.Change {
+	periodS, settings := 1.0, p.steward.Settings()
+	if !settings.Mode.Rests() && p.steward.AllAwake() {
+		periodS = couldRestS
+	}
+	if p.restState == nil || nowS-p.steppedS > periodS-plan.PeriodS/2 {
+		p.stepRests(nowS, min(nowS-p.steppedS, periodS+silentS))
+		p.steppedS = nowS
+	}
+	if record := p.ledger.Record; len(record.All()) > 0 {
+		next.RestsEndS = float32(max(record.WakeAt.Sub(p.ledger.Now).Seconds()*settings.ClockScale, 0))
+	}
+	next.Rests = p.ledger.Record.Number()
+	return p.steward.Change()
+}
+
+func (p *Planner) stepRests(nowS, elapsedS float64) {
+	e, mode := &p.latest, p.steward.Settings().Mode
+	site := rest.Site{
+		Machines: p.restMachines(nowS), Keep: make([]rest.Keep, len(p.pools)),
+		Lasting: mode == rest.Always || p.allocator.LimitKW > 0, LackKW: math.Inf(-1),
+		SurgeKW: surgeShare * p.power.PowerKW(), RiseKWPerS: p.allocator.RampUpKWPerS / 2,
+	}
+	// A leader that is cut off, or has yet to learn the traffic, rests no more machines, and wakes none for want of knowing.
+	informed := e.Learned && e.Obeyed && e.UnheardS == 0 && e.WatchedS >= forecast.DeadlineS
+	if mode.Rests() {
+		site.LackKW = p.allocator.RestLackKW()/p.restGain() + p.closingKW
+	}
+	if !informed && !math.IsInf(site.LackKW, -1) || site.LackKW > 0 && p.shedding(nowS) {
+		site.LackKW = 0
+	}
+	site.Known = informed
+	racks := rackInstances(site.Machines, p.steward, len(p.pools))
+	for id, pool := range p.pools {
+		if len(pool.all) == 0 {
+			continue
+		}
+		if informed {
+			pool.reserve.Follow(elapsedS, p.restNeed(pool))
+		}
+		site.Keep[id] = pool.reserve.Keep(mode, site.LackKW > 0, racks[id])
+	}
+	p.steward.Step(site)
+	p.describeRests(&site)
+}
+
+// restGain is the facility's fall for each kW that machines shed by resting, with the part of cooling that soon follows.
+func (p *Planner) restGain() float64 { return (1 + p.power.SettledGain()) / 2 }
+
+// shedding reports whether a cut's deadline is ahead. Closing a busy machine then would hide its drain from the forecast.
+func (p *Planner) shedding(nowS float64) bool {
+	return p.order != nil && p.allocator.Hold.FreeAtS > nowS-forecast.DeadlineS
+}
+
+// restNeed adds the instances that are set aside from the pool's Instances.
+func (p *Planner) restNeed(pool *pool) rest.Need {
+	need, aside := p.allocator.RestNeed(&pool.Pool), -float64(len(pool.Instances))
+	for _, i := range pool.all {
+		aside += boolShare(i.mayServe() && !i.resting)
+	}
+	aside = max(aside, 0)
+	return rest.Need{Own: need.Own + aside, Here: need.Here + aside, Cut: need.Cut + aside, Paced: need.Paced + aside}
+}
+
+func (i *instance) mayServe() bool {
+	return !i.cordoned && i.serves == nil && (i.away() || i.up && !i.silent)
+}
+
+func (p *Planner) restMachines(nowS float64) []*rest.Machine {
+	// Answers whose backlog is under quickBacklog end within seconds.
+	const quickBacklog = 500 * 500
+	offW, idleShare := p.steward.Settings().OffWPerAccelerator, p.power.IdleShare()
+	machines, counts := make([]*rest.Machine, len(p.machines)), make([]int, len(p.machines)*len(p.pools))
+	all := make([]rest.Machine, len(p.machines))
+	for at, m := range p.machines {
+		one := &all[at]
+		*one = rest.Machine{Name: m.name, Heard: !m.silent(nowS), Up: m.up(nowS), Empty: true, Cleared: m.rest.cleared}
+		one.Instances, counts = counts[:len(p.pools)], counts[len(p.pools):]
+		for _, i := range m.instances {
+			profile, count := &i.Hardware.Profile, float64(i.Hardware.Profile.Accelerators)
+			one.Rack, one.Empty = i.Rack, one.Empty && i.Running() == 0
+			one.SavesKW += max(idleShare*(profile.IdleW+i.pool.hostW*count)-offW*count, 0) / 1000
+			one.BootKW += bootW * count / 1000
+			if i.mayServe() {
+				one.Instances[i.pool.ID]++
+			}
+			if backlog := float64(i.pool.backlog(&i.Instance)); backlog > quickBacklog {
+				one.Backlog = max(one.Backlog, backlog)
+			}
+			one.Needed = one.Needed || i.neededAwake(nowS)
+		}
+		machines[at] = one
+	}
+	return machines
+}
+
+// neededAwake reports whether an instance keeps its machine from resting: the reserve does not count what it does, or someone else may be using it.
+func (i *instance) neededAwake(nowS float64) bool {
+	p := i.pool
+	return i.cordoned || i.sharing || i.foreignPeak.at(nowS) > 0 || i.serves != nil || p.name == unlisted ||
+		i.Role == plan.Keeper || p.revisions.isCanary(i) || len(p.adapters[i.Slot]) > 0 && len(p.adapters) < len(p.all)
+}
+
+// rackInstances counts, for each pool, the most instances that losing one rack would take from those that are awake.
+// A machine in no rack fails alone.
+func rackInstances(machines []*rest.Machine, steward *rest.Steward, pools int) []int {
+	most, racks := make([]int, pools), map[uint16][]int{}
+	for _, m := range machines {
+		if steward.State(m.Name, m.Up) != rest.Awake {
+			continue
+		}
+		if racks[m.Rack] == nil || m.Rack == 0 {
+			racks[m.Rack] = make([]int, pools)
+		}
+		for pool, count := range m.Instances {
+			racks[m.Rack][pool] += count
+			most[pool] = max(most[pool], racks[m.Rack][pool])
+		}
+	}
+	return most
+}
+
+// describeRests tells status, and the next forecasts, what rests have done and could do.
+func (p *Planner) describeRests(site *rest.Site) {
+	status, gain := p.steward.Status(site.Machines), p.power.SettledGain()
+	status.SavedKW = p.power.RestedKW()
+	awake, waking, spare := make([]int, len(p.pools)), make([]int, len(p.pools)), make([]int, len(p.pools))
+	count := func(counts []int, m *rest.Machine) {
+		for pool, instances := range m.Instances {
+			counts[pool] += instances
+		}
+	}
+	var offKW, unshownKW, couldKW, sparedW float64
+	p.closingKW = 0
+	for _, m := range site.Machines {
+		switch state := p.steward.State(m.Name, m.Up); state {
+		case rest.Closing:
+			p.closingKW += m.SavesKW
+			fallthrough
+		case rest.Awake:
+			count(awake, m)
+		case rest.Waking:
+			count(waking, m)
+		case rest.Clearing, rest.Stopping, rest.Off:
+			offKW += m.SavesKW
+			if state != rest.Off || p.steward.SinceS(m.Name) < shownS || p.power.Blind() {
+				unshownKW += m.SavesKW
+			}
+		default:
+		}
+	}
+	p.stoppingKW = p.closingKW + numeric.Clamp(offKW-status.SavedKW, 0, unshownKW)
+	for _, m := range p.steward.Could() {
+		count(spare, m)
+		couldKW += m.SavesKW
+	}
+	status.CouldSaveKW = gain * couldKW
+	offered := status.Mode.Rests() && status.HookHeard && p.ledger.Records && !p.power.Blind()
+	for id, pool := range p.pools {
+		sparedW += float64(spare[id] * pool.Typical.Accelerators)
+	}
+	for id, pool := range p.pools {
+		pool.Rest.Spare, pool.Rest.Lacking = 0, max(int(math.Ceil(site.Keep[id].Least))-awake[id], 0)
+		if offered {
+			pool.Rest.Spare = spare[id]
+			pool.Rest.SavedW = offeredRestShare * 1000 * couldKW * numeric.Ratio(float64(pool.Typical.Accelerators), sparedW)
+		}
+		if len(pool.all) > 0 && pool.name != unlisted {
+			reserve := site.Keep[id].Least
+			if status.Mode == rest.Always && p.allocator.Hold.Free {
+				reserve = site.Keep[id].Wanted
+			}
+			status.Reserves = append(status.Reserves, rest.PoolStatus{
+				Pool: pool.name, Needed: int(math.Ceil(pool.reserve.Mean.Own)), Reserve: int(math.Ceil(reserve)), Awake: awake[id], Waking: waking[id],
+			})
+		}
+	}
+	p.restState = status
+}
+
+// neededWithRests keeps an autoscaler from removing the instances that rest, or adding others in their place. While machines may rest,
+// it is rest that owns the pool's count under its present size.
+func (p *Planner) neededWithRests(pool *pool, needed int) int {
+	if pool.Rest.Out == 0 && p.steward.Settings().Mode != rest.Always {
+		return needed
+	}
+	return max(needed, len(pool.all))
+}

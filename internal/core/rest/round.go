@@ -1,0 +1,284 @@
+package rest
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// Only returnShare of the wakes are counted on, so a few more machines wake than are needed.
+	returnShare = 0.9
+	// wakeShare of a site's machines may begin to wake in a minute, which bounds inrush and the load on its image servers.
+	wakeShare = 0.2
+	// Under a limit, machines wake once there has been room for them for spareS, with spareShare of their saving to spare.
+	spareS, spareShare = 60.0, 0.25
+)
+
+// round is one Step.
+type round struct {
+	*Steward
+	Site
+	// in has the machines in each state, and to the changes so far.
+	in map[State][]*Machine
+	to map[string]State
+	// awake counts each pool's instances on machines that are awake or closing, and coming those that are expected back.
+	awake, coming []float64
+}
+
+func (s *Steward) newRound(site Site) *round {
+	r := &round{Steward: s, Site: site, in: map[State][]*Machine{}, to: map[string]State{}}
+	r.awake, r.coming = make([]float64, len(site.Keep)), make([]float64, len(site.Keep))
+	for _, m := range site.Machines {
+		state := s.State(m.Name, m.Up)
+		r.in[state] = append(r.in[state], m)
+		switch state {
+		case Awake, Closing:
+			add(r.awake, m, 1)
+		case Waking:
+			add(r.coming, m, returnShare)
+		default:
+		}
+	}
+	return r
+}
+
+func add(counts []float64, m *Machine, share float64) {
+	for pool, count := range m.Instances {
+		counts[pool] += share * float64(count)
+	}
+}
+
+func least(k Keep) float64  { return k.Least }
+func ample(k Keep) float64  { return k.Ample }
+func wanted(k Keep) float64 { return k.Wanted }
+func calm(k Keep) float64   { return k.Calm }
+
+// lacks reports whether some pool of a machine is under a level, with a share of what is coming.
+func (r *round) lacks(m *Machine, level func(Keep) float64, comingShare float64) bool {
+	for pool, count := range m.Instances {
+		if count > 0 && r.awake[pool]+comingShare*r.coming[pool] < level(r.Keep[pool]) {
+			return true
+		}
+	}
+	return false
+}
+
+// mayRest reports whether rests may begin, or go on to an order.
+func (r *round) mayRest() bool {
+	return r.settings.Mode.Rests() && r.ledger.Records && r.Known && r.HookHeard() && (r.Lasting || -r.sinceS(r.ledger.HeldUntil) > worthS)
+}
+
+// advance moves the recorded rests on by what gates and the hook have shown.
+func (r *round) advance() {
+	unlisted := maps.Clone(r.ledger.Record.All())
+	for _, m := range r.Machines {
+		rest, recorded := unlisted[m.Name]
+		if !recorded {
+			continue
+		}
+		delete(unlisted, m.Name)
+		if to := r.next(m, rest); to != rest.State {
+			r.to[m.Name] = to
+		}
+	}
+	for name, rest := range unlisted { // it has been retired, and is the operator's from now on
+		if rest.State.orderedOff() {
+			r.to[name] = Waking
+		} else if r.sinceS(rest.OrderedAt) > unseenLapsedS {
+			r.to[name] = Awake
+		}
+	}
+}
+
+func (r *round) next(m *Machine, rest Rest) State {
+	reading, state := r.Reading(m.Name), r.State(m.Name, m.Up)
+	switch {
+	case rest.State == Clearing:
+		return r.nextClearing(m, rest)
+	case rest.State == Waking && state == Awake:
+		return Awake
+	case rest.State == Waking:
+		return Waking
+	case !r.ledger.Now.Before(r.ledger.Record.WakeAt):
+		return Waking
+	case reading.Over || m.Up && r.sinceS(rest.OrderedAt) > stoppingS:
+		if m.Up { // the hook has not acted, or someone else has switched it on
+			r.shunned[m.Name] = r.nowS + shunS
+		}
+		return Waking
+	case reading.Power == PowerOff && !m.Heard:
+		return Off
+	default:
+		return rest.State
+	}
+}
+
+func (r *round) nextClearing(m *Machine, rest Rest) State {
+	overdue := r.sinceS(rest.Since) > clearingS
+	switch {
+	case overdue || m.Needed || !r.mayRest() || r.lacks(m, least, 0) || r.LackKW < -m.SavesKW/spareShare && r.lacks(m, wanted, 0):
+		if overdue {
+			r.shunned[m.Name] = r.nowS + shunS
+		}
+		add(r.awake, m, 1)
+		r.LackKW += m.SavesKW
+		return Awake
+	case m.Heard && m.Empty && m.Cleared >= rest.ID && m.Cleared <= r.ledger.Record.Revision:
+		return Stopping
+	default:
+		return Clearing
+	}
+}
+
+// wake orders on the machines that the reserve needs, and then those that the limits have room for.
+func (r *round) wake() {
+	elapsedS, most := r.nowS-r.pacedS, wakeShare*float64(len(r.Machines))/60
+	r.wakes, r.pacedS = min(r.wakes+most*elapsedS, max(2*most, 1)), r.nowS
+	r.riseKW = min(r.riseKW+r.RiseKWPerS*elapsedS, 0)
+
+	// One that is off wakes a minute sooner than one that is still shutting down.
+	off := slices.DeleteFunc(slices.Concat(r.in[Off], r.in[Stopping]), func(m *Machine) bool { return r.to[m.Name] == Waking })
+	savedKW, bootKW := 0.0, 0.0
+	for _, m := range off {
+		savedKW += m.SavesKW
+	}
+	for _, m := range r.in[Waking] {
+		bootKW += m.BootKW
+	}
+	roomKW := r.roomKW(savedKW)
+	order := func(m *Machine) {
+		r.to[m.Name] = Waking
+		add(r.coming, m, returnShare)
+		riseKW := m.SavesKW + m.BootKW
+		r.wakes, roomKW, savedKW, bootKW = r.wakes-1, roomKW-riseKW, savedKW-m.SavesKW, bootKW+m.BootKW
+		if r.RiseKWPerS > 0 {
+			r.riseKW -= riseKW
+		}
+	}
+	for _, m := range off {
+		if r.wakes >= 1 && r.lacks(m, least, 1) {
+			order(m)
+		}
+	}
+	for _, m := range off {
+		// A machine draws more while it boots than when it is idle, so the last few stay off until the others are back.
+		surges := bootKW > 0 && bootKW+m.BootKW > savedKW-m.SavesKW+r.SurgeKW
+		if r.to[m.Name] != Waking && r.wakes >= 1 && r.riseKW == 0 && roomKW >= m.SavesKW+m.BootKW && !surges && r.lacks(m, wanted, 1) {
+			order(m)
+		}
+	}
+}
+
+// roomKW is how much power may go to machines that the reserve does not need.
+func (r *round) roomKW(savedKW float64) float64 {
+	if math.IsInf(r.LackKW, -1) {
+		return math.Inf(1)
+	}
+	kw := -r.LackKW - spareShare*savedKW
+	if !r.spare || kw <= 0 {
+		r.spare, r.spareFromS = kw > 0, r.nowS
+	}
+	if r.nowS-r.spareFromS < spareS && kw < savedKW { // room for all of them is no noise
+		return 0
+	}
+	return kw
+}
+
+// close chooses anew which machines are to be emptied, and proposes the rests of those that are empty.
+func (r *round) close() {
+	closing, lackKW, may := map[string]float64{}, r.LackKW, r.mayRest()
+	var others []*Machine
+	for _, m := range r.candidates() {
+		closes := may && (lackKW > 0 && r.spares(m, ample) || r.spares(m, calm))
+		if !closes {
+			others = append(others, m)
+			continue
+		}
+		add(r.awake, m, -1)
+		sinceS, was := r.closing[m.Name]
+		if !was {
+			sinceS = r.nowS
+		}
+		closing[m.Name], lackKW = sinceS, lackKW-m.SavesKW
+		if m.Empty && r.nowS-sinceS >= closingS {
+			r.to[m.Name] = Clearing
+		}
+	}
+	r.closing, r.could = closing, nil
+	for _, m := range others {
+		if r.Known && r.spares(m, ample) {
+			add(r.awake, m, -1)
+			r.could = append(r.could, m)
+		}
+	}
+}
+
+func (r *round) spares(m *Machine, level func(Keep) float64) bool {
+	for pool, count := range m.Instances {
+		if count > 0 && r.awake[pool]-float64(count) < level(r.Keep[pool]) {
+			return false
+		}
+	}
+	return true
+}
+
+// candidates lists the machines that may rest, those that would empty soonest first. Among equals, one that is closing stays so,
+// and then the rack with most machines awake gives one, so that losing a rack takes no more than its share of the reserve.
+func (r *round) candidates() []*Machine {
+	const closingWeight = 0.25
+	type candidate struct {
+		*Machine
+		backlog float64
+		// open is 0 for a machine that is closing, and left how many its rack has awake before it goes.
+		open, left int
+	}
+	var all []candidate
+	racks := map[uint16]int{}
+	for open, state := range []State{Closing, Awake} {
+		for _, m := range r.in[state] {
+			racks[m.Rack]++
+			if _, shunned := r.shunned[m.Name]; m.Up && !m.Needed && !shunned && !r.ledger.Record.Has(m.Name) {
+				all = append(all, candidate{Machine: m, backlog: m.Backlog * max(float64(open), closingWeight), open: open})
+			}
+		}
+	}
+	order := func(a, b candidate) int {
+		return cmp.Or(cmp.Compare(a.backlog, b.backlog), cmp.Compare(a.open, b.open), cmp.Compare(b.left, a.left))
+	}
+	slices.SortStableFunc(all, order)
+	for at := range all {
+		all[at].left = racks[all[at].Rack]
+		racks[all[at].Rack]--
+	}
+	slices.SortStableFunc(all, order)
+	machines := make([]*Machine, len(all))
+	for at := range all {
+		machines[at] = all[at].Machine
+	}
+	return machines
+}
+
+// renewal is the new time to wake, or zero if the record's will do.
+func (r *round) renewal() time.Time {
+	const driftS = 2
+	staysOff := func(m *Machine) bool { return r.to[m.Name] != Waking }
+	begins := func(m *Machine) bool { return r.to[m.Name] == Stopping }
+	if !slices.ContainsFunc(r.in[Off], staysOff) && !slices.ContainsFunc(r.in[Stopping], staysOff) && !slices.ContainsFunc(r.in[Clearing], begins) {
+		return time.Time{}
+	}
+	leftS, heldS, leastS := -r.sinceS(r.ledger.Record.WakeAt), -r.sinceS(r.ledger.HeldUntil), lastRenewS
+	if r.Lasting {
+		leastS = renewS
+	}
+	switch {
+	case heldS > leastS && math.Abs(leftS-heldS) > driftS:
+		return r.ledger.HeldUntil
+	case heldS <= leastS && (leftS <= leastS || leftS > leaseS+driftS):
+		return r.after(leaseS)
+	default:
+		return time.Time{}
+	}
+}
