@@ -139,13 +139,14 @@ func (f *feed) draw(nowS float64) (total metering.Draw) {
 				watts = max(watts, p.busyW(i))
 			}
 			draw := metering.Draw{Accelerators: profile.Accelerators, IdleW: profile.IdleW, AcceleratorW: watts, RecentW: watts}
-			if i.away() {
+			switch {
+			case i.away():
 				draw = i.awayDraw()
 				draw.Accelerators, draw.IdleW = profile.Accelerators, profile.IdleW
-			} else if i.silent || !i.up {
+			case i.silent || !i.up:
 				draw.SilentAccelerators = profile.Accelerators
 				draw.SilentLessW, draw.SilentMoreW = watts-p.IdleGain*profile.IdleW, max(p.BusyGain*profile.PrefillW-watts, 0)
-			} else {
+			default:
 				draw.RecentW = max(p.recentW(i), boolShare(i.suspect)*watts)
 			}
 			if i.uncounted > 0 {
