@@ -150,7 +150,7 @@ func (p *Planner) stepRests(nowS, elapsedS float64) {
 	site := rest.Site{
 		Machines: p.restMachines(nowS), Keep: make([]rest.Keep, len(p.pools)),
 		Lasting: mode == rest.Always || p.allocator.LimitKW > 0, LackKW: math.Inf(-1),
-		SurgeKW: surgeShare * p.power.PowerKW(), RiseKWPerS: p.allocator.RampUpKWPerS / 2,
+		SurgeKW: surgeShare*p.power.PowerKW() + p.unspreadKW(), RiseKWPerS: p.allocator.RampUpKWPerS / 2,
 	}
 	// A leader that is cut off, or has yet to learn the traffic, rests no more machines, and wakes none for want of knowing.
 	informed := e.Learned && e.Obeyed && e.UnheardS == 0 && e.WatchedS >= forecast.DeadlineS
@@ -173,6 +173,17 @@ func (p *Planner) stepRests(nowS, elapsedS float64) {
 	}
 	p.steward.Step(site)
 	p.describeRests(&site)
+}
+
+// unspreadKW is how much more a site that spreads its work would draw for it with every machine awake.
+func (p *Planner) unspreadKW() (kw float64) {
+	for _, pool := range p.pools {
+		if out := float64(pool.Rest.Out); out > 0 && p.allocator.Readiness.Ease <= 0 {
+			all := pool.SpreadOver(float64(len(pool.Instances)) + out)
+			kw += max(all.W-out*pool.IdleGain*pool.Profile.IdleW-pool.Spread().W, 0) / 1000
+		}
+	}
+	return kw
 }
 
 // restGain is the facility's fall for each kW that machines shed by resting, with the part of cooling that soon follows.

@@ -23,8 +23,7 @@ func (w *world) startHook() {
 	for _, m := range w.machines {
 		names = append(names, m.name)
 	}
-	truth := w.scenario.Facility.Rest()
-	limits := hook.Limits{WakesPerMinute: truth.WakingShare * float64(len(names)) * 60 / truth.WakingWindowS, MostOff: len(names)}
+	limits := hook.Limits{WakesPerMinute: float64(len(names)) / 5, MostOff: len(names) * 9 / 10}
 	sequencer := hook.NewSequencer(names, limits, hook.Memory{})
 	w.every(0.03, hookPeriodS, func() {
 		if leader := w.control.leader; leader != nil && leader.running() && leader.account != nil {
