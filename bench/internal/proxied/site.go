@@ -3,6 +3,7 @@ package proxied
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -31,48 +32,57 @@ type site struct {
 }
 
 func startSite(ctx context.Context, s *scenario.Scenario, siteClock clock.Clock, log *record.Writer) (*site, error) {
-	facility := meter.New(meter.Config{Clock: siteClock, Site: s.Facility.Site(), Seed: s.Seed, Machines: 1, Record: log.Power})
-	servers := []*httptest.Server{httptest.NewServer(facility)}
-	config := machine.Config{
-		Name: "site", Clock: siteClock, Seed: s.Seed, MeterURL: servers[0].URL, Record: log.Engine, Physics: s.Engines.Physics(),
-		PrefixCache:      s.Engines.PrefixCache,
-		StreamIntervalMs: drill.DefaultStreamIntervalMs,
-		Error:            engine.Error{Time: s.Engines.StepFactor - 1, Power: s.Engines.PowerFactor - 1},
-	}
-	for _, pool := range larkspur.Pools {
-		for index := range s.Fleet.Instances(pool) {
-			config.Instances[pool] = append(config.Instances[pool], index)
-		}
-	}
-	engines, err := machine.New(config)
-	if err != nil {
-		servers[0].Close()
-		return nil, err
-	}
-
-	controls := httptest.NewServer(engines)
-	servers = append(servers, controls)
-	started := &site{meterURL: config.MeterURL}
-	for _, pool := range larkspur.Pools {
-		for _, index := range config.Instances[pool] {
-			server := httptest.NewServer(ownPort(engines, machine.InstanceURL("", pool, index), config.Physics[pool].Name))
-			servers = append(servers, server)
-			started.faultURLs[pool] = append(started.faultURLs[pool], machine.InstanceURL(controls.URL, pool, index))
-			started.engines[pool] = append(started.engines[pool], server.Listener.Addr().String())
-		}
-	}
+	facility := meter.New(meter.Config{
+		Clock: siteClock, Site: s.Facility.Site(), Seed: s.Seed, Machines: s.Fleet.Machines, Tier: s.Engines.Tier(), Record: log.Power,
+	})
 	ctx, cancel := context.WithCancel(ctx)
 	var running sync.WaitGroup
-	running.Go(func() { engines.Run(ctx) })
-	running.Go(func() { facility.Run(ctx) })
-	started.stop = func() {
+	var servers []*httptest.Server
+	serve := func(handler http.Handler) *httptest.Server {
+		servers = append(servers, httptest.NewServer(handler))
+		return servers[len(servers)-1]
+	}
+	started := &site{meterURL: serve(facility).URL, stop: func() {
 		cancel()
 		running.Wait()
 		for _, server := range servers {
 			server.Close()
 		}
+	}}
+	running.Go(func() { facility.Run(ctx) })
+	for _, pool := range larkspur.Pools {
+		started.engines[pool], started.faultURLs[pool] = make([]string, s.Fleet.Instances(pool)), make([]string, s.Fleet.Instances(pool))
+	}
+	for number := range s.Fleet.Machines {
+		config := machineConfig(s, number)
+		config.Clock, config.MeterURL, config.Record = siteClock, started.meterURL, log.Engine
+		engines, err := machine.New(config)
+		if err != nil {
+			started.stop()
+			return nil, err
+		}
+		controls := serve(engines)
+		for _, pool := range larkspur.Pools {
+			for _, index := range config.Instances[pool] {
+				started.faultURLs[pool][index] = machine.InstanceURL(controls.URL, pool, index)
+				started.engines[pool][index] = serve(ownPort(engines, machine.InstanceURL("", pool, index), config.Physics[pool].Name)).Listener.Addr().String()
+			}
+		}
+		running.Go(func() { engines.Run(ctx) })
 	}
 	return started, nil
+}
+
+// machineConfig has the engines that a drill puts on one machine, since each has its own part of a cache tier, and its own link.
+func machineConfig(s *scenario.Scenario, number int) machine.Config {
+	config := machine.Config{
+		Name: fmt.Sprint("machine-", number), Seed: s.Seed, Physics: s.Engines.Physics(), PrefixCache: s.Engines.PrefixCache, Tier: s.Engines.Tier(),
+		StreamIntervalMs: drill.DefaultStreamIntervalMs, Error: engine.Error{Time: s.Engines.StepFactor - 1, Power: s.Engines.PowerFactor - 1},
+	}
+	for _, instance := range record.InstancesOf(s.Fleet, scenario.Node{Role: scenario.Machine, Index: number}) {
+		config.Instances[instance.Pool] = append(config.Instances[instance.Pool], instance.Index)
+	}
+	return config
 }
 
 // ownPort serves one engine at the root and under any model name, as vLLM can
