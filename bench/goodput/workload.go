@@ -46,7 +46,7 @@ func (w *workload) agents(rate float64) (*scenario.Scenario, error) {
 	}
 	s.Fleet.Large, s.Fleet.Small, s.Fleet.Machines = w.instances, 0, (w.instances+1)/2
 	s.Engines.CacheTier, s.ExtraTraffic, s.Events = w.agentsTier, nil, nil
-	s.Traffic.Rate, s.Traffic.Agents.WarmUpS, s.Traffic.Classes = rate, w.rampS, scenario.Classes{Large: 1}
+	s.Traffic.Rate, s.Traffic.Agents.WarmUpS, s.Traffic.Classes = rate, w.rampS, &scenario.Classes{Large: 1}
 	return s, nil
 }
 
