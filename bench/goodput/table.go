@@ -86,7 +86,7 @@ func printTable(to io.Writer, load *workload, rows []*row, roofline float64) err
 			names = append(names, r.router)
 		}
 	}
-	fmt.Fprintf(table, "\nCounts are sums over the seeds, and the rest medians. The roofline is %.1f requests a second for each instance.\n", roofline)
+	fmt.Fprintf(table, "\nCounts are sums over the seeds, and the rest medians. The roofline is %.3g requests a second for each instance.\n", roofline)
 	for _, name := range names {
 		fmt.Fprintf(table, "Goodput of %s, among these rates: %g\n", name, goodput(load, rows, name))
 	}
