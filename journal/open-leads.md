@@ -12,7 +12,6 @@
 - `TestLongContextsComeBackToTheCachesThatTheyLeft` no longer shows F6. The halves of the two tests of density that ask for no allowance are expected to fail, so they guard nothing. A site that is split in half has no test of its own cut (CU4).
 - The models of an area's calls have no site of 0.6.0, and that of holdings never restores a giver.
 - After some fixes the case that showed the bug was run again, but not its control.
-- A fault of a cache tier excuses the lateness of every request on that tier's instances, even one that is only decoding. With a shared tier that is the whole site. Narrow this before a tier's faults are judged.
 - With a host tier, `unavoidable_gap` can be given where `late` is right. Both fail a run.
 - `slow_turns` and `lost_hits` are not judged under 500 long turns on each side, and no shipped scenario's test asserts them. `invalid_run` cannot see missing turns that have `pause_s`.
 - The agents' scenarios are tested on one seed at a hundredth of their size, with no cut judged. `faults/slow-search` has one seed, and no bound on lateness.

@@ -198,8 +198,8 @@ func (f *faults) onFailing(r *record.Request, runs []engineRun) bool {
 		return true
 	}
 	leftS := r.EndS
-	for _, run := range slices.Backward(runs) {
-		if struck(f.under(&run), run.startS, leftS) || struck(f.onTierOf(&run), run.startS, leftS) {
+	for at, run := range slices.Backward(runs) {
+		if struck(f.under(&run), run.startS, leftS) || struck(f.onLoadOf(r, &run, at > 0), run.startS, leftS) {
 			return true
 		}
 		leftS = run.startS

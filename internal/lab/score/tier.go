@@ -15,6 +15,18 @@ func (f *faults) onTierOf(run *engineRun) []int {
 	})
 }
 
+// onLoadOf is onTierOf for a run that may have been waiting for its context when they struck. Any other does not use the tier.
+// again is set if it is not the request's first.
+func (f *faults) onLoadOf(r *record.Request, run *engineRun, again bool) []int {
+	inMemory := 2*(run.cachedTokens-run.loadedTokens) > run.promptTokens
+	if run.loadedTokens == 0 && (inMemory || !r.Turn && !again) {
+		return nil
+	}
+	return slices.DeleteFunc(f.onTierOf(run), func(index int) bool {
+		return !again && r.Tokens > 0 && r.SentS+r.FirstS < f.fired[index].AtS-faultStampS
+	})
+}
+
 // slowLoad reports whether a run may have been given up because its load was slow: its tier had been slowed, and it made no token.
 // A tier that has gone fails a load at once, and so explains no second run.
 func (f *faults) slowLoad(run, next *engineRun) bool {

@@ -52,7 +52,16 @@ func TestAGapIsUnavoidableOnlyIfTheTierIsTooSlowToo(t *testing.T) {
 }
 
 func TestWhatAFaultOfTheTierExcuses(t *testing.T) {
-	slowStart := func(s *story) { s.victim().FirstS, s.victim().PaceS = 2, 2 }
+	slowLoner := func(s *story) { s.victim().FirstS, s.victim().PaceS = 2, 2 }
+	slowStart := func(s *story) {
+		slowLoner(s)
+		s.victim().Turn = true
+	}
+	slowHit := func(s *story) {
+		slowStart(s)
+		s.engines[61].CachedTokens = 900
+	}
+	gapLater := func(s *story) { s.victim().Turn, s.victim().MaxGapS = true, 2 }
 	runAgain := func(promptTokens int) func(*story) {
 		return func(s *story) {
 			s.abortVictim(false)
@@ -68,6 +77,9 @@ func TestWhatAFaultOfTheTierExcuses(t *testing.T) {
 		"a slow start, just after it began": {record.Fault{AtS: 26, Kind: "lose_tier"}, slowStart, nil},
 		"not one that is over 5 s later":    {record.Fault{AtS: 24, Kind: "slow_tier"}, slowStart, rules{score.Late}},
 		"not one on another machine":        {record.Fault{AtS: 26, Kind: "lose_tier", TierUsers: []record.Instance{large1}}, slowStart, rules{score.Late}},
+		"not a prompt outside any session":  {record.Fault{AtS: 26, Kind: "lose_tier"}, slowLoner, rules{score.Late}},
+		"not one that KV memory held":       {record.Fault{AtS: 26, Kind: "lose_tier"}, slowHit, rules{score.Late}},
+		"not an answer that had begun":      {record.Fault{AtS: 31, Kind: "lose_tier"}, gapLater, rules{score.Late}},
 		"giving up a slow load":             {record.Fault{AtS: 26, Kind: "slow_tier"}, runAgain(1000), nil},
 		"not moving a running answer":       {record.Fault{AtS: 26, Kind: "slow_tier"}, runAgain(1020), moved},
 		"no second run, if it has gone":     {record.Fault{AtS: 26, Kind: "lose_tier"}, runAgain(1000), moved},
