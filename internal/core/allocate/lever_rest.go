@@ -36,7 +36,8 @@ func restLever() *lever {
 // that are stopping have stopped. It is negative if they leave room, and infinitely so if there are none.
 func (a *Allocator) RestLackKW() float64 {
 	// The fall must be in place soon after it can be. Running answers and cooling give more later, and milder levers then ease.
-	const aheadS = 150
+	// It may begin after shutdownS, and must not run ahead of a command's ramp.
+	const aheadS, shutdownS = 150, 60
 	limits := a.siteLimits()
 	for _, order := range a.order.All() {
 		if a.f.NowS < order.EndS {
@@ -48,7 +49,7 @@ func (a *Allocator) RestLackKW() float64 {
 	}
 	noise := a.steering(commandTier).Noise
 	noise.KW = max(noise.KW, a.steering(standingTier).Noise.KW)
-	return a.Deepest().At(aheadS).Above(forecast.MomentDeviations) - lowestAimKW(limits, a.f.NowS+aheadS, noise)
+	return a.Deepest().At(aheadS).Above(forecast.MomentDeviations) - lowestAimKW(limits, a.f.NowS+shutdownS, noise)
 }
 
 // RestNeed is what a pool's reserve is sized by, as of the last Step.

@@ -33,7 +33,7 @@ type Record struct {
 
 // Rest is one machine's.
 type Rest struct {
-	// ID is the Revision at which it began, and so tells it from the machine's other rests.
+	// ID is the Revision at which it began, or was last ordered on afresh. It tells it from the machine's other rests.
 	ID    uint64    `json:"id"`
 	State State     `json:"state"`
 	Since time.Time `json:"since"`
@@ -120,6 +120,8 @@ func (r *Record) move(at time.Time, name string, to State) {
 	case to == Off && from == Stopping:
 		rest.WasOff = true
 	case to == Waking && from.orderedOff():
+	case to == Waking && from == Waking: // to the hook this is a new order
+		rest.ID = r.Revision
 	default:
 		return
 	}

@@ -13,6 +13,8 @@ const (
 	returnShare = 0.9
 	// wakeShare of a site's machines may begin to wake in a minute, which bounds inrush and the load on its image servers.
 	wakeShare = 0.2
+	// stopShare of them may be ordered off in a second, so that the fall is no step.
+	stopShare = 1.0 / 60
 	// Under a limit, machines wake once there has been room for them for spareS, with spareShare of their saving to spare.
 	spareS, spareShare = 60.0, 0.25
 )
@@ -26,10 +28,13 @@ type round struct {
 	to map[string]State
 	// awake counts each pool's instances on machines that are awake or closing, and coming those that are expected back.
 	awake, coming []float64
+	// stops is how many more machines may be ordered off.
+	stops float64
 }
 
 func (s *Steward) newRound(site Site) *round {
 	r := &round{Steward: s, Site: site, in: map[State][]*Machine{}, to: map[string]State{}}
+	r.stops = stopShare * float64(len(site.Machines))
 	r.awake, r.coming = make([]float64, len(site.Keep)), make([]float64, len(site.Keep))
 	for _, m := range site.Machines {
 		state := s.State(m.Name, m.Up)
@@ -80,7 +85,7 @@ func (r *round) advance() {
 			continue
 		}
 		delete(unlisted, m.Name)
-		if to := r.next(m, rest); to != rest.State {
+		if to := r.next(m, rest); to != rest.State || r.leftOff(m) {
 			r.to[m.Name] = to
 		}
 	}
@@ -91,6 +96,13 @@ func (r *round) advance() {
 			r.to[name] = Awake
 		}
 	}
+}
+
+// leftOff reports whether a machine is still off long after it was to wake, so that it should be ordered on afresh.
+// The hook may have believed a false reading. An operator who switches a machine off to mend it cordons it first.
+func (r *round) leftOff(m *Machine) bool {
+	reading := r.Reading(m.Name)
+	return reading.Over && reading.Power == PowerOff && !m.Needed && r.State(m.Name, m.Up) == Stuck
 }
 
 func (r *round) next(m *Machine, rest Rest) State {
@@ -117,7 +129,8 @@ func (r *round) next(m *Machine, rest Rest) State {
 }
 
 func (r *round) nextClearing(m *Machine, rest Rest) State {
-	overdue := r.sinceS(rest.Since) > clearingS
+	cleared := m.Heard && m.Empty && m.Cleared >= rest.ID && m.Cleared <= r.ledger.Record.Revision
+	overdue := !cleared && r.sinceS(rest.Since) > clearingS
 	switch {
 	case overdue || m.Needed || !r.mayRest() || r.lacks(m, least, 0) || r.LackKW < -m.SavesKW/spareShare && r.lacks(m, wanted, 0):
 		if overdue {
@@ -126,7 +139,8 @@ func (r *round) nextClearing(m *Machine, rest Rest) State {
 		add(r.awake, m, 1)
 		r.LackKW += m.SavesKW
 		return Awake
-	case m.Heard && m.Empty && m.Cleared >= rest.ID && m.Cleared <= r.ledger.Record.Revision:
+	case cleared && r.stops > 0:
+		r.stops--
 		return Stopping
 	default:
 		return Clearing
