@@ -96,7 +96,7 @@ func (l *Liveness) Tick(t Traffic, shared *SharedFailure) (pulse bool) {
 		l.strainTicks--
 	}
 	l.muteTicks++
-	if t.Wrote || !t.Busy {
+	if t.Wrote && (l.AtGate || !shared.Congested()) || !t.Busy { // only a pulse can ask for patience
 		l.muteTicks = 0
 	}
 	pulse = t.Strained && (t.Busy || t.Wrote) || l.pulseDue()
@@ -133,6 +133,9 @@ func (l *Liveness) Overdue(shared *SharedFailure, needS float64) bool {
 		limitTicks = l.starvedTicks(shared)
 	} else if l.last.Strained || l.PeerStrained() {
 		limitTicks *= strainedFactor
+	}
+	if !l.AtGate {
+		limitTicks = max(limitTicks, shared.own.leastTicks(needS))
 	}
 	return l.silentFor(limitTicks)
 }

@@ -126,6 +126,7 @@ type Reach struct {
 	path                                Path[Gate]
 	ebb                                 ebb
 	survey                              survey
+	witness                             witness
 	// late has the gates whose last reply took longer than PromptS.
 	late map[Gate]bool
 	// lagging counts each gate's latest replies in a row that lagged.
@@ -167,10 +168,11 @@ func (r *Reach) Position() Position {
 	return Mainland
 }
 
-// Beyond reports whether a gate lies beyond the router's island. If no gate
-// answered, the network might only have become slow, and be worth waiting for.
+// Beyond reports whether a gate lies beyond the router's island. Unless another has been asked since it failed,
+// and has answered, the network might only have become slow, and be worth waiting for.
 func (r *Reach) Beyond(gate Gate) bool {
-	return r.Position() != Mainland && len(r.down) < len(r.gates) && r.down[gate].silent
+	failed := r.down[gate]
+	return r.Position() != Mainland && len(r.down) < len(r.gates) && failed.silent && r.witness.sentTick >= failed.tick
 }
 
 // Hopeless reports whether a gate is worth no more than a wait's LeastS.
@@ -287,6 +289,7 @@ func (r *Reach) AllDown() bool { return len(r.down) == len(r.gates) }
 
 // Answered records a reply's round trip.
 func (r *Reach) Answered(gate Gate, roundTripS float64) {
+	r.witness.answered(r.ticks, roundTripS, r.stretch)
 	r.noteLag(gate, roundTripS)
 	const newestShare = 0.25
 	r.quietTicks = 0
@@ -353,6 +356,9 @@ func (r *Reach) Ponged(gate Gate, roundTripS float64) bool {
 	}
 	return down
 }
+
+// PongedLate records a reply that came after the longest wait. It shows only that the path is slow, and not dead.
+func (r *Reach) PongedLate(roundTripS float64) { r.witness.answered(r.ticks, roundTripS, r.stretch) }
 
 // Tick returns the gates to ping now.
 func (r *Reach) Tick() (pings []Gate) {

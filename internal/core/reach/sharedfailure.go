@@ -14,11 +14,15 @@ const (
 
 // SharedFailure finds a failure that several of a router's links share.
 type SharedFailure struct {
+	// BetweenSites is set for the links to another site's routers. When those fall silent together, it is that site that has failed.
+	BetweenSites bool
+
+	own   congestion
 	found bool
 	// wide is set if most links share it. The router may then be on an island, which it takes a little longer to find out.
 	wide bool
-	// quiet and heard count links in this tick.
-	quiet, heard int
+	// These count links in this tick. back is for those heard after a silence.
+	quiet, heard, back int
 	// These count down, severalTicks from when more than one link was quiet.
 	leftTicks, slowTicks, severalTicks int
 	// survivedTicks is the longest silence that a link has lately come back from.
@@ -29,7 +33,7 @@ type SharedFailure struct {
 func (o *SharedFailure) note(heard, wasQuiet, quiet bool) {
 	switch {
 	case heard && wasQuiet:
-		o.slowTicks = slowTicks
+		o.slowTicks, o.back = slowTicks, o.back+1
 	case heard:
 		o.Heard()
 	case quiet:
@@ -40,8 +44,14 @@ func (o *SharedFailure) note(heard, wasQuiet, quiet bool) {
 // Heard counts a link that carried something in this tick.
 func (o *SharedFailure) Heard() { o.heard++ }
 
-// Tick is due after all links have had theirs.
-func (o *SharedFailure) Tick() {
+// Congested reports whether the router's own path is what holds its links up. Its pulses then ask gates for patience.
+func (o *SharedFailure) Congested() bool { return o.own.lateTicks > 0 }
+
+// Tick is due after all links have had theirs. slowPath is Reach.SlowPath.
+func (o *SharedFailure) Tick(slowPath bool) {
+	if !o.BetweenSites {
+		o.own.tick(o.quiet, o.heard, o.back, slowPath)
+	}
 	if o.quiet >= sharedFailureLinks && o.heard > 0 {
 		o.leftTicks, o.wide = sharedFailureTicks, o.quiet >= o.heard
 	}
@@ -51,7 +61,7 @@ func (o *SharedFailure) Tick() {
 		o.severalTicks = sharedFailureTicks
 	}
 	o.survivedTicks *= 1 - forgottenShare
-	o.quiet, o.heard = 0, 0
+	o.quiet, o.heard, o.back = 0, 0, 0
 	o.leftTicks = max(o.leftTicks-1, 0)
 	o.slowTicks = max(o.slowTicks-1, 0)
 }

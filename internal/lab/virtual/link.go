@@ -106,7 +106,7 @@ func (w *world) tickLinks() {
 		w.listen()
 	}
 	for _, r := range w.routers {
-		r.sharedFailure.Tick()
+		r.sharedFailure.Tick(r.core.Reach.SlowPath())
 	}
 	for _, l := range w.links {
 		l.judge()

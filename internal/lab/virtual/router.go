@@ -134,6 +134,7 @@ func (r *router) ping(gate reach.Gate) {
 	r.ask(gate, reach.Wait{LeastS: wait.MostS}, func(*machine) {}, func(ok bool, found reach.Symptom) {
 		answered = true
 		if ok {
+			r.sharedFailure.Heard()
 			r.core.Ponged(w.nowS, gate, w.nowS-sentS)
 		} else if found == reach.DialRefused {
 			r.core.Avoid(w.nowS, gate, found)

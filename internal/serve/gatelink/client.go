@@ -38,6 +38,8 @@ type Client struct {
 	Beckoned func(reach.Gate)
 	// Secure says whom a link may be made with, and names its protocol. By default it is the site's gate of that name.
 	Secure func(reach.Gate) *tls.Config
+	// BetweenSites must be set before Run if the links lead to another site's routers.
+	BetweenSites bool
 
 	identity *pki.Identity
 	dialer   socket.Dialer
@@ -75,8 +77,11 @@ func (c *Client) Run(ctx context.Context) {
 		defer c.mu.Unlock()
 		maps.DeleteFunc(c.dials, func(_ reach.Gate, attempt *dial) bool { return attempt.failed() })
 	})
-	c.links.watch(ctx, c.clock, c.strain)
+	c.links.watch(ctx, c.clock, c.strain, reach.SharedFailure{BetweenSites: c.BetweenSites})
 }
+
+// SetSlowPath passes on reach.Reach.SlowPath.
+func (c *Client) SetSlowPath(slow bool) { c.links.slowPath.Store(slow) }
 
 // Connect makes a link ahead of its first use, and returns when the attempt is over.
 func (c *Client) Connect(gate reach.Gate) { <-c.dialFor(gate).done }

@@ -26,7 +26,8 @@ const (
 	// opCredit lets the peer send count more bytes on the stream.
 	opCredit
 	opClose
-	// opPulse shows that its sender is alive. Its count is 1 if the sender is short of CPU. A gate that has been quiet replies with one.
+	// opPulse shows that its sender is alive. Its count is 1 if the sender is short of CPU, or is a router on a congested path.
+	// A gate that has been quiet replies with one.
 	opPulse
 	// opPressure says, by a count of 1 or 0, whether a router would rather have fewer and larger writes.
 	opPressure

@@ -76,7 +76,7 @@ func (l *link) tick(awakeTicks float64, strained, pressed bool, shared *reach.Sh
 	l.strained.Store(l.liveness.PeerStrained())
 	l.heardStrain.CompareAndSwap(traffic.PeerStrained, false)
 	if pulse || owes {
-		l.send(opPulse, 0, countOf(strained), nil)
+		l.send(opPulse, 0, countOf(strained || l.handle == nil && shared.Congested()), nil)
 	}
 }
 
@@ -121,6 +121,8 @@ type links struct {
 	open    map[*link]struct{}
 	made    uint64
 	stopped bool
+	// slowPath is the latest reach.Reach.SlowPath.
+	slowPath atomic.Bool
 }
 
 var errStopped = errors.New("this node is stopping")
@@ -141,11 +143,10 @@ func (s *links) add(l *link) error {
 }
 
 // watch checks the links until ctx ends, and then closes them.
-func (s *links) watch(ctx context.Context, clk clock.Clock, own *strain.Monitor) {
+func (s *links) watch(ctx context.Context, clk clock.Clock, own *strain.Monitor, shared reach.SharedFailure) {
 	lastS := own.AwakeS()
 	var pressedUntilS float64
 	var losses reach.Losses[*link]
-	var shared reach.SharedFailure
 	clk.Every(ctx, reach.LinkTickS, func() {
 		awakeS := own.AwakeS()
 		awakeTicks := (awakeS - lastS) / reach.LinkTickS
@@ -158,7 +159,7 @@ func (s *links) watch(ctx context.Context, clk clock.Clock, own *strain.Monitor)
 		for l := range s.open {
 			l.tick(awakeTicks, own.Strained(), awakeS < pressedUntilS, &shared)
 		}
-		shared.Tick()
+		shared.Tick(s.slowPath.Load())
 		for l := range s.open {
 			if !l.judge(&shared) {
 				delete(s.open, l)

@@ -67,6 +67,7 @@ func (rt *Router) watchPath(nowS float64, trips []reach.ClientTrip) {
 	p, gates := &rt.path, rt.core.Reach
 	p.clients.Tick(trips)
 	worst := max(gates.Queue(), p.clients.Worst())
+	rt.links.SetSlowPath(gates.SlowPath())
 	rt.Strain.SetQueued(worst.Pressed())
 	rt.metrics.gateQueueS.Set(gates.SiteS(gates.Queue()))
 	rt.metrics.clientQueueS.Set(gates.SiteS(p.clients.Worst()))

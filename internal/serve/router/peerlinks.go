@@ -163,6 +163,7 @@ func (s *peerSite) choose(addresses []string, seed uint64) (wanted []string) {
 func (rt *Router) startLink(life, ctx context.Context, site *peerSite, address string) *peerLink {
 	peer := site.Peer
 	link := &peerLink{Client: gatelink.NewClient(rt.Identity, rt.Dialer, rt.Clock, rt.Strain), router: reach.Gate{Name: peer.Name, HostPort: address}}
+	link.BetweenSites = true
 	link.Secure = func(reach.Gate) *tls.Config {
 		config := rt.Identity.ForeignClientConfig(peer.Name, peer.Pin, pki.Router)
 		config.NextProtos = []string{peerProtocol}

@@ -133,11 +133,20 @@ func (s *Site) Avoid(nowS float64, gate reach.Gate, found reach.Symptom) {
 // PingWait says when a ping's gate is to be avoided (LeastS), and how long to
 // wait on (MostS), to learn if it is the whole network that is slow.
 func (s *Site) PingWait(gate reach.Gate) reach.Wait {
-	return reach.Wait{LeastS: s.Reach.PatienceS(gate, 0), MostS: s.Reach.PatienceS(gate, max(reach.LongestWaitS, s.PatientWaitS()))}
+	return reach.Wait{LeastS: s.Reach.PatienceS(gate, 0), MostS: max(s.longestPongS(gate), s.SiteS(reach.LatestReplyS))}
+}
+
+// longestPongS is the longest round trip that still counts as a gate's answer.
+func (s *Site) longestPongS(gate reach.Gate) float64 {
+	return s.Reach.PatienceS(gate, max(reach.LongestWaitS, s.PatientWaitS()))
 }
 
 // Ponged takes the reply to a ping.
 func (s *Site) Ponged(nowS float64, gate reach.Gate, roundTripS float64) {
+	if roundTripS > s.longestPongS(gate) {
+		s.Reach.PongedLate(roundTripS)
+		return
+	}
 	if s.Isolated() {
 		s.isolatedS = nowS
 	}
