@@ -42,6 +42,8 @@ type reservation struct {
 	replyS float64
 	// decoder is set on a worker's run, for the record.
 	decoder *int
+	// salt is what the gate adds to the request's cache salt.
+	salt uint64
 }
 
 func (in *instance) propose(r *request, proposal *wire.Proposal) (*reservation, wire.Reply) {
@@ -63,7 +65,7 @@ func (in *instance) propose(r *request, proposal *wire.Proposal) (*reservation, 
 	reply.HandoverS = ticket.HandoverS()
 	res := reuse(&in.world.spareReservations)
 	*res = reservation{id: reply.Run, model: reply.Model, instance: in, request: r, account: in.account, reservedS: now.S}
-	res.state.Owner = res
+	res.state.Owner, res.salt = res, proposal.Passage.Salt
 	in.state.Reserve(now, &res.state, ticket, &proposal.Proposal, proposal.Key != wire.Key{})
 	r.reservations = append(r.reservations, res)
 	if len(in.world.faults) > 0 { // otherwise its commit is sure to come
@@ -95,7 +97,7 @@ func (res *reservation) commit(silences int) {
 	}
 	res.work = engine.Request{PromptTokens: r.PromptTokens + res.prefixTokens, OutputTokens: r.WantTokens - res.prefixTokens, Owner: res}
 	if in.isWorker() || in.Pool != larkspur.Large || in.world.scenario.Fleet.Prefill == 0 { // where there are workers, they hold the prefix cache
-		res.work.Blocks, res.work.BlockTokens = r.blocks()
+		res.work.Blocks, res.work.BlockTokens = r.blocks(res.salt)
 	}
 	res.rank = in.rankFor(res.state.Ticket)
 	if res.work.Received = res.state.State() == run.Awaiting; !res.work.Received {
@@ -203,6 +205,9 @@ func (res *reservation) begin(atS float64) {
 	t := &in.runs[res.place]
 	t.fromStep = int32(in.engine.Stats().Steps - res.work.Tokens())
 	res.account.Counted(res.state.Ticket, res.request.PromptTokens)
+	if res.shownTokens > 0 {
+		res.tellCount()
+	}
 	if res.work.Received && res.known() && in.machine.running() { // its stream opens with this token, even if that is withheld
 		in.state.Fetched(in.now(), &res.state)
 	}
@@ -296,6 +301,9 @@ func (l lastToken) read(atS float64) {
 		return
 	}
 	in.state.End(in.now(), &res.state, "")
+	if res.shownTokens == 0 {
+		res.tellCount()
+	}
 	w, r := in.world, res.request
 	r.review()
 	if w.run.PlannedFaults == 0 && r.Outcome == record.Completed && len(r.reservations) == 1 { // so nothing refers to them any more
