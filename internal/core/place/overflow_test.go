@@ -68,13 +68,11 @@ func TestFortyRoutersFillBusyInstancesAndWakeFewOthers(t *testing.T) {
 	}
 }
 
-func TestASearchOnASlowNetworkAsksBusyInstancesForAsLongAsItsTargetAllows(t *testing.T) {
-	const roundTripS = 0.005
+func TestASearchOnASlowNetworkAsksBusyInstancesUntilItWouldBeLate(t *testing.T) {
+	const roundTripS = 0.025
 	// reachesEmptyS is when the search first asks an instance that it would wake.
-	reachesEmptyS := func(firstS float64) float64 {
-		class := *large
-		class.FirstS = firstS
-		search := inACut(1).Begin(nowS, Request{Class: &class})
+	reachesEmptyS := func(spareS float64) float64 {
+		search := inACut(1).Begin(nowS, Request{Class: large, SpareS: spareS, RoundTripS: roundTripS})
 		for tookS := 0.0; ; tookS += roundTripS {
 			candidate, found := search.Next(nowS + tookS)
 			require.True(t, found)
@@ -84,8 +82,8 @@ func TestASearchOnASlowNetworkAsksBusyInstancesForAsLongAsItsTargetAllows(t *tes
 			search.Heard(nowS+tookS, candidate, fleet.RefusedMemory, 100)
 		}
 	}
-	assert.Less(t, reachesEmptyS(0.5), 0.07)
-	assert.Greater(t, reachesEmptyS(1), 0.1)
+	assert.InDelta(t, 0.3-2*roundTripS, reachesEmptyS(0.3), 1.1*roundTripS)
+	assert.InDelta(t, 0.6-2*roundTripS, reachesEmptyS(0.6), 1.1*roundTripS)
 }
 
 func TestARackIsALastResortOnceTwoOfItsGatesHaveFailed(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/clock"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
+	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
 // visits lists the routers that one request may have reached, in order.
@@ -25,6 +26,8 @@ type visits struct {
 	// sent and answered time the first try that got a 200, and serverTiming is its header.
 	sent, answered time.Time
 	serverTiming   string
+	// search sums what its routers have said of finding room, up to that try.
+	search record.Search
 }
 
 type visitsKey struct{}
@@ -44,6 +47,12 @@ func (v *visits) otherSites() []string {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	return v.sites
+}
+
+func (v *visits) searched() record.Search {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.search
 }
 
 // hops is nil unless a router has said how long it took.
@@ -92,6 +101,10 @@ func (t *tracker) RoundTrip(request *http.Request) (*http.Response, error) {
 			v.list = append(v.list, index)
 		} else if site := t.siteOf(request.URL); !slices.Contains(v.sites, site) {
 			v.sites = append(v.sites, site)
+		}
+		if err == nil && v.sent.IsZero() {
+			cost := chat.ParseSearch(response.Header.Get(chat.HeaderSearch))
+			v.search.Add(record.Search{RoundTrips: cost.Rounds, Proposals: cost.Proposals, Declines: cost.Declines, Woke: cost.Woke})
 		}
 		if err == nil && response.StatusCode == http.StatusOK && v.sent.IsZero() {
 			v.sent = sent

@@ -47,6 +47,8 @@ func (*router) Refuses() bool                { return false }
 func (*router) DelayS() float64              { return 0 }
 func (r *router) AwakeS() float64            { return r.world.nowS }
 
+func (r *router) Linked(gate reach.Gate) bool { return !r.Lost(gate) }
+
 func (r *router) Lost(gate reach.Gate) bool {
 	if len(r.troubled) == 0 {
 		return false
