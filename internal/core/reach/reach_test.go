@@ -151,9 +151,9 @@ func TestGatesThatFallSilentTogetherAreGivenUpSoonerUnlessTheNetworkIsSlow(t *te
 		needS            float64
 		want             int
 	}{
-		"two": {2, 0, 0, 10}, "a rack": {3, 0, 0, 5}, "most": {19, 0, 0, 5}, "all": {20, 0, 0, 10}, "after a stall": {3, 3, 0, 10},
+		"two": {2, 0, 0, 10}, "a rack": {3, 0, 0, 5}, "most": {19, 0, 0, 5}, "all": {20, 0, 0, 15}, "after a stall": {3, 3, 0, 10},
 		"two, long": {2, 0, 2.6, 6}, "a rack, long": {3, 0, 2.6, 3}, "most, long": {19, 0, 2.6, 5}, "all, long": {20, 0, 2.6, 6},
-		"after a stall, long": {3, 3, 2.6, 6}, "a rack, not so long": {3, 0, 2.3, 5},
+		"after a stall, long": {3, 3, 2.6, 6}, "a rack, not so long": {3, 0, 2.3, 5}, "all, not so long": {20, 0, 1, 10},
 	} {
 		links := make([]reach.Liveness, 20)
 		var outage reach.SharedFailure
@@ -161,7 +161,7 @@ func TestGatesThatFallSilentTogetherAreGivenUpSoonerUnlessTheNetworkIsSlow(t *te
 			for i := range links {
 				links[i].Tick(reach.Traffic{AwakeTicks: 1, Busy: true, Heard: i >= silent, NeedS: c.needS}, &outage)
 			}
-			outage.Tick()
+			outage.Tick(false)
 			return links[0].Overdue(&outage, c.needS)
 		}
 		for range c.stallsOf {
