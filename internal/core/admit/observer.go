@@ -14,9 +14,10 @@ const (
 	// An engine that seems far faster than its profile is serving prompts from
 	// its cache, which the next prompt may miss.
 	minSlowdown, maxSlowdown = 0.8, 20
-	// An accelerator that has been idle for asleepS may have dropped its clock. An H100 is reported to take 0.15 s to wake from that.
+	// An accelerator that has been idle for asleepS may have dropped its clock. An H100 is reported to take 0.15 s to wake from that,
+	// so usualWakeS is allowed for even where the profile has no wake. One that it has is allowed wakeSlack times over.
 	// A delay of under leastWakeS may as well be an error of the profile.
-	asleepS, leastWakeS, mostWakeS = 1.0, 0.1, 0.2
+	asleepS, leastWakeS, usualWakeS, wakeSlack = 1.0, 0.1, 0.2, 4.0 / 3
 )
 
 // clocks run for each request alike. A request books its part of them when a token shows that it has advanced.
@@ -68,6 +69,8 @@ func newObserver(profile *model.Profile) observer {
 	return observer{profile: profile, slowdown: 1, w: profile.IdleW, stepS: profile.DecodeS(1)}
 }
 
+func (o *observer) mostWakeS() float64 { return max(usualWakeS, wakeSlack*o.profile.WakeMs/1000) }
+
 func (o *observer) slowedStepS() float64 { return o.slowdown * o.stepS }
 
 func (o *observer) advance(nowS float64) {
@@ -113,7 +116,7 @@ func (o *observer) committed(nowS float64, t *Ticket) {
 		o.loadingS += float64(t.reuse.load.usualS)
 	} else {
 		if o.running == 0 && nowS > o.busyAtS+asleepS {
-			o.wokenS, o.awakeByS, o.awakeS = nowS, nowS+mostWakeS, nowS+mostWakeS
+			o.wokenS, o.awakeByS, o.awakeS = nowS, nowS+o.mostWakeS(), nowS+o.mostWakeS()
 		}
 		o.join(t)
 	}
@@ -152,7 +155,7 @@ func (o *observer) noteAwake(nowS float64, t *Ticket) {
 	// Only a delay that no prompt work can explain is a wake: the prompt may have missed the cache, and shared its last step with others.
 	tokens, perStep := float64(t.promptTokens+t.resumedAt), float64(o.profile.PrefillTokensPerStep)
 	workS := o.profile.PrefillSpanS(0, tokens) + min(o.owedS-t.stallS(), o.profile.PrefillS(perStep)) + (1+tokens/perStep)*o.stepS
-	wakeS := min(nowS-max(o.wokenS, t.StartS())-o.slowdown*workS, mostWakeS)
+	wakeS := min(nowS-max(o.wokenS, t.StartS())-o.slowdown*workS, o.mostWakeS())
 	if wakeS < leastWakeS {
 		wakeS = 0
 	}

@@ -47,6 +47,8 @@ type Profile struct {
 	// An emptied instance draws LingerW over IdleW for LingerS.
 	LingerW float64 `yaml:"linger_w,omitempty" json:"linger_w,omitempty"`
 	LingerS float64 `yaml:"linger_s,omitempty" json:"linger_s,omitempty"`
+	// WakeMs is added to the first step after an idle spell, by accelerators that have dropped their clocks.
+	WakeMs float64 `yaml:"wake_ms,omitempty" json:"wake_ms,omitempty"`
 }
 
 // PowerPoint is the power drawn while decoding for a number of running requests.
@@ -86,6 +88,7 @@ func (p *Profile) Validate() error {
 		{"per_handed_token_ms", p.PerHandedTokenMs},
 		{"linger_w", p.LingerW},
 		{"linger_s", p.LingerS},
+		{"wake_ms", p.WakeMs},
 	} {
 		if !(field.value >= 0) || math.IsInf(field.value, 0) {
 			return fmt.Errorf("%s: must be a number, 0 or above", field.name)

@@ -62,6 +62,24 @@ func TestSweepFindsTheTruth(t *testing.T) {
 	}
 }
 
+func TestSweepFindsAWakeAndAShortLinger(t *testing.T) {
+	for _, variant := range []physics.Variant{{IdleClock: "low"}, {LingerW: 80, LingerS: 3}} {
+		for _, want := range variant.Of(physics.Larkspur()) {
+			for _, phaseS := range []float64{0, 0.3, 0.7} { // The sensor gives a reading each second.
+				on := newBench(want, 1, true)
+				require.NoError(t, on.Wait(t.Context(), phaseS))
+				result, err := sweep(want, on)
+				require.NoError(t, err)
+				got, name := result.Profile, fmt.Sprintf("%s %+v at %g", want.Name, variant, phaseS)
+				assert.InDelta(t, want.WakeMs, got.WakeMs, 10, name)
+				assert.InDelta(t, want.LingerW, got.LingerW, 0.1*want.LingerW, name)
+				assert.InDelta(t, want.LingerS, got.LingerS, 0.5, name)
+				t.Log(name, got.WakeMs, got.LingerW, got.LingerS)
+			}
+		}
+	}
+}
+
 // sluggish lets a cancelled request run on for runOnS, or to its end.
 type sluggish struct {
 	*bench

@@ -21,7 +21,7 @@ func Twin(p model.Profile) physics.Engine {
 		StepMs: p.StepMs, PerRequestMs: p.PerRequestMs, Per100kKVTokensMs: p.Per100kKVTokensMs, PerPromptTokenMs: p.PerPromptTokenMs,
 		PrefillDoublesAt:     p.PrefillDoublesAtTokens,
 		PrefillTokensPerStep: p.PrefillTokensPerStep, MaxRunning: p.MaxRunning, KVTokens: p.KVTokens, ContextTokens: p.ContextTokens,
-		IdleW: p.IdleW, PrefillW: p.PrefillW, LingerW: p.LingerW, LingerS: p.LingerS,
+		IdleW: p.IdleW, PrefillW: p.PrefillW, LingerW: p.LingerW, LingerS: p.LingerS, WakeMs: p.WakeMs,
 	}
 	for _, point := range p.Decode {
 		twin.Decode = append(twin.Decode, physics.Draw{Running: point.Running, W: point.W})

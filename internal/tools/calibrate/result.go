@@ -85,6 +85,9 @@ func (r *Result) Print(w io.Writer) error {
 	if p.LingerS > 0 {
 		fmt.Fprintf(table, "Once empty, it draws %.0f W over idle for %g s.\n", p.LingerW, p.LingerS)
 	}
+	if p.WakeMs > 0 {
+		fmt.Fprintf(table, "After an idle spell, it takes %g ms to wake.\n", p.WakeMs)
+	}
 	if r.PowerMeasured {
 		fmt.Fprintf(table, "Idle draws %.0f W and prefill %.0f W. ", p.IdleW, p.PrefillW)
 	}

@@ -3,7 +3,7 @@
 //
 // Batches of doubling size only decode, and then a few long requests fill KV memory.
 // Next one request decodes while prompts are prefilled beside it, so that its tokens count
-// the steps. Mixed loads test the fit and have no part in it. Last, the engine empties.
+// the steps. Mixed loads test the fit and have no part in it. Last, the engine empties, and is woken.
 package calibrate
 
 import (
@@ -80,7 +80,7 @@ func Sweep(ctx context.Context, bench Bench, settings Settings) (*Result, error)
 		return s.sweepEmbeddings(ctx, profile)
 	}
 	for _, stage := range []func(context.Context, *model.Profile) error{
-		s.rest, s.sweepBatches, s.fillMemory, s.sweepPrompts, s.tryCache, s.empty,
+		s.rest, s.sweepBatches, s.fillMemory, s.sweepPrompts, s.tryCache, s.empty, s.wake,
 	} {
 		if err := stage(ctx, &profile); err != nil {
 			return nil, err
