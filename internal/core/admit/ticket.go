@@ -43,6 +43,7 @@ type Ticket struct {
 	spansPause bool
 	// handed is set if a prefill worker reads its prompt, and awaited once that worker has been asked to.
 	handed, awaited bool
+	wakes           bool
 	// rank is the one that it runs on, in a data-parallel group.
 	rank int16
 	// copies is how many times the engine holds its prompt.
@@ -219,3 +220,6 @@ func (s *slab) keep(t *Ticket) *Ticket {
 
 // Class is the one whose targets the ticket was admitted by.
 func (t *Ticket) Class() fleet.ClassID { return t.flow.Class() }
+
+// Wakes reports whether the plan had closed the instance, and it had no other work, when it took the request.
+func (t *Ticket) Wakes() bool { return t.wakes }

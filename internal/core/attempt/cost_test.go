@@ -25,6 +25,8 @@ func (p *onePlacer) Begin(float64, place.Request) local.Search { return p }
 func (p *onePlacer) Next(float64) (place.Candidate, bool) {
 	return place.Candidate{Member: p.member}, true
 }
+func (*onePlacer) Also(float64) (place.Candidate, bool)                     { return place.Candidate{}, false }
+func (*onePlacer) Unheard(float64, place.Candidate)                         {}
 func (*onePlacer) Heard(float64, place.Candidate, fleet.Refusal, plan.Load) {}
 func (*onePlacer) Refusal() fleet.Refusal                                   { return fleet.RefusedDown }
 
@@ -35,7 +37,7 @@ func plainRequests(pieces int) func() {
 	return func() {
 		*r = attempt.Request{Spec: spec, Router: s.Router}
 		r.Step(s.nowS, event.Arrived{})
-		r.Step(s.nowS, event.Replied{Reply: wire.Reply{Run: 1, Model: big}})
+		r.Step(s.nowS, event.Replied{Proposal: 1, Reply: wire.Reply{Run: 1, Model: big}})
 		for tokens := range pieces {
 			r.Step(s.nowS, event.Advanced{})
 			r.Step(s.nowS, event.Delivered{Tokens: tokens + 1, PromptTokens: spec.PromptTokens})

@@ -65,6 +65,12 @@ func (s *stickySearch) Next(nowS float64) (place.Candidate, bool) {
 	return back, true
 }
 
+// Also adds nothing, so that the last gate to accept is the one that runs the turn.
+func (*stickySearch) Also(float64) (place.Candidate, bool) { return place.Candidate{}, false }
+
+// Unheard has nothing to learn from the session's instance, which the shipped search did not draw.
+func (*stickySearch) Unheard(float64, place.Candidate) {}
+
 func (s *stickySearch) Heard(nowS float64, candidate place.Candidate, refusal fleet.Refusal, load plan.Load) {
 	if refusal == fleet.Admitted {
 		s.last[s.session] = candidate

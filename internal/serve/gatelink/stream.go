@@ -40,13 +40,23 @@ type Stream struct {
 	closed, ended, broken bool
 	// taker is set while the stream's follower waits between two messages.
 	taker Taker
+	// bell, if set, rings at each change.
+	bell chan<- struct{}
 }
 
 func (s *Stream) update(change func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	change()
+	s.wake()
+}
+
+// wake tells whoever waits for a change. The caller holds mu.
+func (s *Stream) wake() {
 	s.changed.Broadcast()
+	if s.bell != nil {
+		ring(s.bell)
+	}
 }
 
 // Close gives up the exchange, and wakes whoever is blocked on it.
@@ -123,7 +133,7 @@ func (s *Stream) arrived(data []byte) bool {
 	}
 	if len(data) > 0 {
 		s.unread.Write(data)
-		s.changed.Broadcast()
+		s.wake()
 	}
 	return s.unread.Len() <= s.windowBytes+s.advancedBytes
 }
