@@ -40,6 +40,8 @@ type Baseline struct {
 	// UncountedKW is added to PowerKW for a cut that inherits a baseline. It covers a fall that no command caused, such as
 	// other load that went off.
 	UncountedKW float64 `json:"uncounted_kw,omitempty"`
+	// RampUpKWPerS is the site's standing limit on how fast its power may rise, or 0.
+	RampUpKWPerS float64 `json:"ramp_up_kw_per_s,omitempty"`
 	// First is set if KW is the baseline that the command had before a recovery lost it. It is then preferred to an
 	// inherited baseline.
 	First bool `json:"first,omitempty"`

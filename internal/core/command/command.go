@@ -60,6 +60,8 @@ type Command struct {
 	// RiseKW is how far power has to rise after the command's end, if its ramp up is limited. That may exceed the cut, since
 	// traffic may have grown.
 	RiseKW float64 `json:"rise_kw,omitempty"`
+	// SiteRampUpKWPerS is the site's standing limit when the command started. Its release keeps that as it does its own.
+	SiteRampUpKWPerS float64 `json:"site_ramp_up_kw_per_s,omitempty"`
 	// Warning says why it looked out of reach when it was scheduled.
 	Warning string `json:"warning,omitempty"`
 	// EndedBy is the credential that released the command, or the command that replaced it. A release after the end is noted
@@ -119,10 +121,15 @@ func (r Request) WindowS() float64 { return cmp.Or(r.BaselineWindowS, plan.Defau
 // ReleaseSpanS is the length of the ramp back up.
 func (c Command) ReleaseSpanS() float64 {
 	spanS := valueOr(c.ReleaseS, plan.DefaultReleaseS)
-	if c.RampUpKWPerS > 0 {
-		spanS = max(spanS, max(c.releasedKW(), c.RiseKW)*(1+c.margin())/c.RampUpKWPerS)
+	if upKWPerS := c.upKWPerS(); upKWPerS > 0 {
+		spanS = max(spanS, max(c.releasedKW(), c.RiseKW)*(1+c.margin())/upKWPerS)
 	}
 	return min(spanS, MaxReleaseS)
+}
+
+// upKWPerS is the lesser of the limits on its release's rise, or 0 if there is none.
+func (c Command) upKWPerS() float64 {
+	return min(cmp.Or(c.RampUpKWPerS, c.SiteRampUpKWPerS), cmp.Or(c.SiteRampUpKWPerS, c.RampUpKWPerS))
 }
 
 // releasedKW is the cut that the release gives back.
@@ -143,7 +150,7 @@ func (c *Command) measureEnd(at time.Time, site Baseline) {
 	if site.PowerKW <= 0 || !c.Started() || share == 0 {
 		return
 	}
-	if c.RampUpKWPerS > 0 {
+	if c.upKWPerS() > 0 {
 		c.RiseKW = max(0, site.UncutKW-max(site.PowerKW, c.levelKW(0)))
 	}
 	if c.TargetKW() > 0 {

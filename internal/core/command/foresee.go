@@ -61,7 +61,7 @@ func (f foresight) aim(future *Agenda, at time.Time) plan.Aim {
 
 func (f foresight) advance(future *Agenda, at time.Time) []Start {
 	return future.Advance(at, nil, func(windowS float64) Baseline {
-		site := Baseline{KW: f.normalKW(windowS), HeldBackS: new(0.0)}
+		site := Baseline{KW: f.normalKW(windowS), HeldBackS: new(0.0), RampUpKWPerS: f.present.RampUpKWPerS}
 		if before := f.aim(future, at); before.CommandID != "" && before.KW < site.KW {
 			site.KW, site.HeldBackS = before.KW, new(valueOr(f.present.HeldBackS, 0)+f.planS(at)-f.nowS)
 		}

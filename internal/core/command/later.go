@@ -60,7 +60,7 @@ func (s *State) admit(c Command, lenders map[string]Command) {
 		s.Commands = slices.Insert(s.Commands, 0, lender)
 	}
 	if len(s.Running) > maxPlayedInFull { // Ramps and releases cannot be merged, so it only holds its level.
-		c.RampDownKWPerS, c.RampUpKWPerS, c.ReleaseS = 0, 0, new(0.0)
+		c.RampDownKWPerS, c.RampUpKWPerS, c.SiteRampUpKWPerS, c.ReleaseS = 0, 0, 0, new(0.0)
 	}
 	s.Commands = append(s.Commands, c)
 }

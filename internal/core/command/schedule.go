@@ -92,6 +92,7 @@ func (s *State) start(c *Command, e Entry) {
 		}
 		c.FromKW = max(0, c.Baseline.KW-max(levelKW(earlier, e.At), powerKW))
 	}
+	c.SiteRampUpKWPerS = e.Baseline.RampUpKWPerS
 	c.Yields = e.Baseline.HeldBackS != nil && c.RampDownKWPerS > 0
 	c.Outcome, c.StartedAt, c.Ahead = Active, e.At, e.At.Before(c.Start)
 	if !c.Ahead {

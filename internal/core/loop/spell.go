@@ -237,7 +237,7 @@ func (l *Loop) Baseline(askedS, windowS float64) command.Baseline {
 func (s *spell) baseline(nowS, windowS float64) command.Baseline {
 	kw, measured := s.planner.BaselineKW(nowS, windowS)
 	baseline := command.Baseline{KW: kw, Measured: measured, Readiness: s.readiness.Over(nowS, windowS), PowerKW: s.status.PowerKW}
-	baseline.Makeup = s.planner.Makeup(nowS, windowS)
+	baseline.Makeup, baseline.RampUpKWPerS = s.planner.Makeup(nowS, windowS), s.rampUpKWPerS()
 	if s.status.State != "" {
 		baseline.HeldBackS, baseline.UncutKW = new(s.status.HeldBackS), s.status.UncutKW
 		baseline.CeilingLacksKW, baseline.UncountedKW = s.status.CeilingBaselineLacksKW, s.status.UncountedKW
@@ -246,6 +246,13 @@ func (s *spell) baseline(nowS, windowS float64) command.Baseline {
 		baseline.HeldBackS = new(s.steppedAtS - s.heldFromS)
 	}
 	return baseline
+}
+
+func (s *spell) rampUpKWPerS() float64 {
+	if s.status.Ramp == nil {
+		return 0
+	}
+	return s.status.Ramp.UpKWPerS
 }
 
 // noteHeldBack takes a hold to have lasted until the plan that finds it over, since nobody may have planned in between.
@@ -262,7 +269,7 @@ func (s *spell) refreshSchedule(nowS float64, now time.Time, agenda *command.Age
 	if !cutting {
 		s.normalKW, _ = s.planner.BaselineKW(nowS, plan.DefaultBaselineS)
 	}
-	present := command.Baseline{HeldBackS: new(s.status.HeldBackS), UncutKW: s.status.UncutKW}
+	present := command.Baseline{HeldBackS: new(s.status.HeldBackS), UncutKW: s.status.UncutKW, RampUpKWPerS: s.rampUpKWPerS()}
 	normalKW := func(windowS float64) float64 {
 		if cutting {
 			return cmp.Or(s.normalKW, order.BaselineKW)

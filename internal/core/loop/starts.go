@@ -56,7 +56,8 @@ func (s *spell) advance(nowS float64, now time.Time, agenda *command.Agenda) {
 		}
 		agoS := c.SinceStartS(now) + told.AheadS
 		start := command.Start{ID: c.ID, At: c.Start.Add(-c.Real(told.AheadS)), Baseline: command.Baseline{
-			KW: told.BaselineKW, Measured: told.Measured, Readiness: s.readiness.Over(nowS-agoS, c.WindowS()),
+			RampUpKWPerS: s.rampUpKWPerS(),
+			KW:           told.BaselineKW, Measured: told.Measured, Readiness: s.readiness.Over(nowS-agoS, c.WindowS()),
 			HeldBackS: new(0.0), // the schedule has allowed for ceilings already
 		}}
 		if lost.PlannedAtMS != 0 { // A recovery may have revived commands that had ended by then.

@@ -1,6 +1,7 @@
 package score
 
 import (
+	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/switchboard"
 )
@@ -23,6 +24,9 @@ type rests struct {
 	found *findings
 	// byMachine has only the machines that have been switched.
 	byMachine map[int]*restsOfMachine
+	// turns has each time at which a machine was ordered off or began to boot. workS has each pool's new work in each workSpanS.
+	turns []switchTurn
+	workS [larkspur.PoolCount][]float64
 }
 
 type restsOfMachine struct {
@@ -37,6 +41,7 @@ func (r *rests) note(s record.Switch) {
 		m = &restsOfMachine{state: switchboard.On}
 		r.byMachine[s.Machine] = m
 	}
+	r.noteTurn(s, m.state)
 	switch {
 	case s.State == m.state:
 	case m.state == switchboard.On:

@@ -70,3 +70,19 @@ func TestWhatARestMayNotCost(t *testing.T) {
 	})
 	assert.Equal(t, &score.Rests{SwitchedOff: 2, Woken: 1, Stuck: 1, MostAtOnce: 2, LeftOut: 1}, report.Rests)
 }
+
+func TestMachinesThatWakeAheadOfACutPadItsBaseline(t *testing.T) {
+	wakeTwo := func(s *story) {
+		for _, machine := range []int{1, 3} {
+			s.switchMachine(machine, 5, switchboard.ShuttingDown, switchboard.Off)
+			s.switchMachine(machine, 40, switchboard.Booting)
+		}
+	}
+	assert.True(t, scoreWith(wakeTwo).Missed(score.PaddedBaseline))
+	assert.False(t, scoreWith(func(s *story) {
+		wakeTwo(s)
+		for i := range 60 {
+			s.serve(larkspur.ClassLarge, 30+float64(i)/2)
+		}
+	}).Missed(score.PaddedBaseline), "work that has grown as much needs them")
+}

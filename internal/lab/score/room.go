@@ -103,6 +103,7 @@ func (m *room) enter(e *record.Engine) engineRun {
 	l.kvTokens += run.kvTokens
 	l.startTokens += run.startTokens
 	l.lastStartS = e.AtS
+	m.rests.noteWork(e)
 	m.phases.changed(&run, e.AtS)
 	if e.Handed {
 		return run

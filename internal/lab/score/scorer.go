@@ -8,6 +8,7 @@
 package score
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -68,6 +69,9 @@ func (s *Scorer) Power(p record.Power) {
 // Call implements record.Sink.
 func (s *Scorer) Call(c record.Call) {
 	s.calls = append(s.calls, c)
+	if s.run.RampUpKWPerS > 0 { // a release cannot be quicker than the site's ramp
+		c.ReleaseS = max(cmp.Or(c.ReleaseS, defaultReleaseS), c.CutKW/s.run.RampUpKWPerS)
+	}
 	s.orders.note(c)
 	s.requests.room.phases.called()
 }
@@ -134,6 +138,7 @@ func (s *Scorer) Report() *Report {
 		s.judgeCeiling(r, &r.Ceilings[i])
 	}
 	s.judgeRamp(r)
+	s.judgeWakes(r)
 	s.slack.finish(s, r.Ceilings, s.requests.backlog())
 	s.slack.checkWaits(s.requests.waitsAt(""), s.found)
 	s.needlessTrips = s.requests.needlessTrips(s.slack)

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/score"
 )
@@ -90,10 +89,10 @@ func TestTheRampIsKeptWhileNoControllerPlans(t *testing.T) {
 	report := play(t, s)
 	assert.Empty(t, report.Violations)
 	assert.True(t, report.Commands[0].Firm)
-	knownbug.Expect(t, "RM1", func(t knownbug.T) { assert.False(t, report.Missed(score.RampMissed)) })
+	assert.False(t, report.Missed(score.RampMissed))
 }
 
-// The first command's release ends at 300 s, when the ramp has given back only a third of its cut.
+// A release of the usual length would end at 300 s, when the ramp has given back only a third of the first cut.
 func TestACutThatIsCalledWhileTheRampClimbsKeepsTheLastBaseline(t *testing.T) {
 	t.Parallel()
 	s := load(t, "limits/ramp", 0.1)
@@ -104,7 +103,5 @@ func TestACutThatIsCalledWhileTheRampClimbsKeepsTheLastBaseline(t *testing.T) {
 	require.NoError(t, s.Complete())
 	report := play(t, s)
 	require.Len(t, report.Commands, 2)
-	knownbug.Expect(t, "RM2", func(t knownbug.T) {
-		assert.InDelta(t, report.Commands[0].BaselineKW-second.CutKW, tenSecondsKW(report, 360), second.CutKW/4, "the site is held far too low")
-	})
+	assert.InDelta(t, report.Commands[0].BaselineKW-second.CutKW, tenSecondsKW(report, 360), second.CutKW/4, "the site is held far too low")
 }
