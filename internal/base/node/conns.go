@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -54,6 +55,11 @@ type conn struct {
 	unread atomic.Bool
 	// encrypted is set if the connection carries TLS. Header lines are then counted by decrypted.
 	encrypted bool
+	// queuedFor is how long it waited to begin its handshake, which ended at securedAt.
+	queuedFor time.Duration
+	securedAt time.Time
+	// reused is set once a request has ended on it.
+	reused atomic.Bool
 	// requests counts those that are being served.
 	requests atomic.Int32
 	// headerLines counts the lines of an HTTP/1 request whose headers are still arriving. parsed is set once they are whole.
@@ -106,6 +112,16 @@ func (c *conn) Read(into []byte) (n int, err error) {
 	if n > 0 && !c.guest.Charge(headerCost*n, lobby.ConnBytes+headerCost*maxHeaderBytes) {
 		socket.HangUp(c.Conn) // on a busy node, the lobby's own close can be long in coming
 		return 0, net.ErrClosed
+	}
+	return n, err
+}
+
+// Write lets the other streams of HTTP/2 run before it returns. net/http collects their frames for as long as a write is under way,
+// and then sends them together. Otherwise each frame has a write of its own, and three searches of all the connection's streams.
+func (c *conn) Write(data []byte) (int, error) {
+	n, err := c.Conn.Write(data)
+	if c.requests.Load() > 1 {
+		runtime.Gosched()
 	}
 	return n, err
 }
@@ -165,6 +181,7 @@ func (n *Node) noteRequests(next http.Handler) http.Handler {
 		c.multiplexed.Store(r.ProtoMajor > 1)
 		c.requests.Add(1)
 		defer c.requests.Add(-1)
+		defer c.reused.Store(true)
 		bytes := handlerBytes + HeaderBytes(r.Header) + 2*len(r.RequestURI)
 		if r.URL.Path == "/metrics" || strings.HasPrefix(r.URL.Path, "/engines/") {
 			bytes += metricsBytes

@@ -49,7 +49,11 @@ func (n *Node) ServeOn(ctx context.Context, listener net.Listener) error {
 	waiting := clients{socket.Listener{Listener: listener}, lobby.Shared(), &n.conns}
 	listener = waiting
 	if n.PublicTLS != nil {
-		listener = secure(waiting, n.PublicTLS)
+		var err error
+		if listener, err = secure(waiting, n.PublicTLS); err != nil {
+			waiting.Close()
+			return err
+		}
 	}
 	server := n.newServer(n.Mux)
 	failed := make(chan error, 1)
