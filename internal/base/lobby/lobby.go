@@ -7,7 +7,6 @@ package lobby
 
 import (
 	"container/list"
-	"context"
 	"math"
 	"net"
 	"sync"
@@ -196,25 +195,5 @@ func (g *Guest) stopWaiting() {
 		g.lobby.waiting.Remove(g.inQueue)
 		g.inQueue = nil
 		g.record(0)
-	}
-}
-
-type guestKey struct{}
-
-// Context returns ctx for the requests on the guest's connection.
-func (g *Guest) Context(ctx context.Context) context.Context {
-	return context.WithValue(ctx, guestKey{}, g)
-}
-
-// Vouch marks a request as authenticated, which takes its connection out of the lobby until the request ends. It does
-// nothing for a connection that is in no lobby.
-func Vouch(request context.Context) {
-	if v, found := request.Value(visitKey{}).(*Visit); found {
-		v.vouched.Store(true)
-	}
-	g, found := request.Value(guestKey{}).(*Guest)
-	if found {
-		g.restartWait(1)
-		context.AfterFunc(request, func() { g.restartWait(-1) })
 	}
 }

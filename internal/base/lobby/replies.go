@@ -9,7 +9,7 @@ import (
 // may share that connection, and closing it would end accepted answers. So their replies, which no key is charged for,
 // have a bounded space of their own in which to wait for their readers.
 
-// Visit is one request on an HTTP/2 connection.
+// Visit is one request on a connection.
 type Visit struct {
 	guest   *Guest
 	bytes   int
@@ -25,7 +25,15 @@ func (g *Guest) Visit(ctx context.Context, bytes int) (*Visit, context.Context) 
 	return v, context.WithValue(ctx, visitKey{}, v)
 }
 
-// MayWait reports whether the request's reply may wait for its reader. A refusal is charged to no key, even if it had one.
+// Vouch marks a request as authenticated, which takes its connection out of the lobby until the request ends. It does
+// nothing for a connection that is in no lobby.
+func Vouch(request context.Context) {
+	if v, found := request.Value(visitKey{}).(*Visit); found && !v.vouched.Swap(true) {
+		v.guest.restartWait(1)
+	}
+}
+
+// MayWait reports whether a reply on HTTP/2 may wait for its reader. A refusal is charged to no key, even if it had one.
 func (v *Visit) MayWait(refused bool) bool {
 	if v.held || v.vouched.Load() && !refused {
 		return true
@@ -44,8 +52,11 @@ func (v *Visit) MayWait(refused bool) bool {
 	return v.held
 }
 
-// End gives back the reply's room.
+// End gives back the reply's room, and lets the connection wait again.
 func (v *Visit) End() {
+	if v.vouched.Swap(true) { // so that a late Vouch does nothing
+		v.guest.restartWait(-1)
+	}
 	if v.held {
 		l := v.guest.lobby
 		l.mu.Lock()

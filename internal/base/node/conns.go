@@ -24,6 +24,8 @@ const (
 	// A connection with a body unread is drained for up to lingerTimeout, or until lingerPause passes in silence.
 	lingerTimeout = 30 * time.Second
 	lingerPause   = 5 * time.Second
+	// With over manyStreams on a connection, searching them costs more than a turn of the scheduler.
+	manyStreams = 16
 
 	tooManyLines = "HTTP/1.1 431 Request Header Fields Too Large\r\nConnection: close\r\n\r\nThe request has too many header lines.\n"
 )
@@ -120,7 +122,7 @@ func (c *conn) Read(into []byte) (n int, err error) {
 // and then sends them together. Otherwise each frame has a write of its own, and three searches of all the connection's streams.
 func (c *conn) Write(data []byte) (int, error) {
 	n, err := c.Conn.Write(data)
-	if c.requests.Load() > 1 {
+	if c.requests.Load() > manyStreams {
 		runtime.Gosched()
 	}
 	return n, err
@@ -176,6 +178,7 @@ func HeaderBytes(header http.Header) (bytes int) {
 // whose long reply a client could leave unread.
 func (n *Node) noteRequests(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		GrowStack()
 		c := connOf(r.Context())
 		c.unread.Store(false)
 		c.multiplexed.Store(r.ProtoMajor > 1)
@@ -186,13 +189,9 @@ func (n *Node) noteRequests(next http.Handler) http.Handler {
 		if r.URL.Path == "/metrics" || strings.HasPrefix(r.URL.Path, "/engines/") {
 			bytes += metricsBytes
 		}
-		var visit *lobby.Visit
-		if r.ProtoMajor > 1 {
-			var ctx context.Context
-			visit, ctx = c.guest.Visit(r.Context(), bytes)
-			defer visit.End()
-			r = r.WithContext(ctx)
-		}
+		visit, ctx := c.guest.Visit(r.Context(), bytes)
+		defer visit.End()
+		r = r.WithContext(ctx) // a copy, which may be changed: net/http looks at the type of the original's body
 		if r.URL.Path != "/metrics" && n.Config == nil {
 			lobby.Vouch(r.Context())
 		}
@@ -210,8 +209,7 @@ func connContext(ctx context.Context, served net.Conn) context.Context {
 	if wrapped, ok := served.(*decrypted); ok {
 		served = wrapped.Conn
 	}
-	ctx = context.WithValue(ctx, connKey{}, served)
-	return connOf(ctx).guest.Context(ctx)
+	return context.WithValue(ctx, connKey{}, served)
 }
 
 // connOf returns the connection of a request that a Node serves.

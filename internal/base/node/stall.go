@@ -47,11 +47,11 @@ func dropStalled(next http.Handler, visit *lobby.Visit, w http.ResponseWriter, r
 		return
 	}
 	body := &timedBody{ReadCloser: r.Body, control: control}
-	body.extendDeadline(bodyTimeout)
-	reply.body = body
-	timed := *r // net/http looks at the type of the original's body
-	timed.Body = body
-	next.ServeHTTP(reply, &timed)
+	reply.body, r.Body = body, body
+	if !reply.multiplexed { // where net/http itself may read the body
+		body.extendDeadline(bodyTimeout)
+	}
+	next.ServeHTTP(reply, r)
 	reply.finish()
 	switch {
 	case body.whole:
@@ -61,8 +61,8 @@ func dropStalled(next http.Handler, visit *lobby.Visit, w http.ResponseWriter, r
 	// net/http resets the stream when this returns, and Python then loses the reply. Other clients stop sending at a refusal,
 	// so a wait for their body would only delay the reply's end.
 	case mayBePython(r):
-		defer context.AfterFunc(r.Context(), func() { _ = r.Body.Close() })()
-		drain(r.Body, control.SetReadDeadline)
+		defer context.AfterFunc(r.Context(), func() { _ = body.Close() })()
+		drain(body.ReadCloser, control.SetReadDeadline)
 	}
 }
 
@@ -85,6 +85,9 @@ type timedBody struct {
 }
 
 func (b *timedBody) Read(into []byte) (int, error) {
+	if b.set.IsZero() && !b.handlerDeadline {
+		b.extendDeadline(bodyTimeout)
+	}
 	n, err := b.ReadCloser.Read(into)
 	switch {
 	case b.whole, b.handlerDeadline && err == nil:
@@ -118,9 +121,8 @@ type timedWriter struct {
 	handlerDeadline bool
 	armedAt         time.Time
 	body            *timedBody
-	// visit is set for HTTP/2.
-	visit   *lobby.Visit
-	refused bool
+	visit           *lobby.Visit
+	refused         bool
 	// releases are AfterReply's.
 	releases []func()
 }
@@ -147,7 +149,7 @@ func (w *timedWriter) WriteHeader(status int) {
 }
 
 func (w *timedWriter) arm() {
-	if w.visit != nil && !w.visit.MayWait(w.refused) {
+	if w.multiplexed && !w.visit.MayWait(w.refused) {
 		_ = w.control.SetWriteDeadline(time.Now().Add(unchargedTimeout))
 	} else if time.Since(w.armedAt) > deadlineStep {
 		w.armedAt = time.Now()
@@ -170,7 +172,7 @@ func (w *timedWriter) timed(write func() error) error {
 	}
 	w.arm()
 	err := write()
-	if w.multiplexed {
+	if w.multiplexed && !w.refused { // nothing follows a refusal
 		w.armedAt = time.Time{}
 		_ = w.control.SetWriteDeadline(time.Time{})
 	}

@@ -13,7 +13,11 @@ func receive(fd uintptr, into []byte) (int, syscall.Errno) {
 	return withErrno(syscall.Read(int(fd), into))
 }
 
-func send(fd uintptr, data []byte) (int, syscall.Errno) {
+const canGather = false
+
+func push(uintptr) {}
+
+func send(fd uintptr, data []byte, _ bool) (int, syscall.Errno) {
 	return withErrno(syscall.Write(int(fd), data))
 }
 

@@ -33,8 +33,9 @@ func Quick(conn net.Conn) net.Conn {
 type quick struct {
 	*net.TCPConn
 	*SpoolWriter
-	raw     syscall.RawConn
-	in, out transfer
+	raw       syscall.RawConn
+	in, out   transfer
+	gathering gathering
 }
 
 // transfer is a Read or a Write under way. It is kept with the connection, so that neither allocates.
@@ -45,6 +46,8 @@ type transfer struct {
 	errno syscall.Errno
 	// empty is set if a read found nothing in the socket.
 	empty bool
+	// more is set if a write may wait for others.
+	more bool
 	// try reports false if the socket is not ready. once is try for a caller that will not wait.
 	try  func(fd uintptr) bool
 	once func(fd uintptr)
@@ -76,19 +79,16 @@ func (q *quick) Write(data []byte) (int, error) { return q.SpoolWriter.Write(dat
 
 // WriteAll waits for room in the socket.
 func (q *quick) WriteAll(data []byte) (int, error) {
-	q.out.mu.Lock()
-	defer q.out.mu.Unlock()
-	q.out.data, q.out.done, q.out.errno = data, 0, 0
+	q.beginWrite(data)
+	defer q.endWrite()
 	return q.finish("write", &q.out, q.raw.Write(q.out.try))
 }
 
 // WriteNow writes as much as needs no waiting. After an error it writes nothing, and WriteAll would fail.
 func (q *quick) WriteNow(data []byte) int {
-	q.out.mu.Lock()
-	defer q.out.mu.Unlock()
-	q.out.data, q.out.done, q.out.errno = data, 0, 0
+	q.beginWrite(data)
+	defer q.endWrite()
 	_ = q.raw.Control(q.out.once) // it fails only once the connection is closed
-	q.out.data = nil
 	return q.out.done
 }
 
@@ -106,23 +106,22 @@ func (q *quick) finish(op string, t *transfer, err error) (int, error) {
 }
 
 func (t *transfer) receive(fd uintptr) bool {
-	t.call(receive, fd)
+	t.moved(receive(fd, t.rest()))
 	t.empty = !t.ready()
 	return !t.empty
 }
 
 func (t *transfer) send(fd uintptr) bool {
 	for t.done < len(t.data) && t.errno == 0 {
-		t.call(send, fd)
+		t.moved(send(fd, t.rest(), t.more))
 	}
 	return t.ready()
 }
 
-func (t *transfer) call(move func(uintptr, []byte) (int, syscall.Errno), fd uintptr) {
-	rest := t.data[t.done:]
-	var n int
-	n, t.errno = move(fd, rest[:min(len(rest), maxCallBytes)])
-	if t.errno == 0 {
+func (t *transfer) rest() []byte { return t.data[t.done:min(len(t.data), t.done+maxCallBytes)] }
+
+func (t *transfer) moved(n int, errno syscall.Errno) {
+	if t.errno = errno; errno == 0 {
 		t.done += n
 	}
 }
