@@ -68,7 +68,6 @@ the router exits when its answers have ended.`,
 }
 
 func runRouter(ctx context.Context, flags routerFlags) error {
-	if node.X("huge") {preferHugePages(1<<30)}
 	n, err := node.Open(flags.Flags)
 	if err != nil {
 		return err

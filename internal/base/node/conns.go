@@ -122,7 +122,7 @@ func (c *conn) Read(into []byte) (n int, err error) {
 // and then sends them together. Otherwise each frame has a write of its own, and three searches of all the connection's streams.
 func (c *conn) Write(data []byte) (int, error) {
 	n, err := c.Conn.Write(data)
-	if c.requests.Load() > manyStreams && !xNoYield {
+	if c.requests.Load() > manyStreams {
 		runtime.Gosched()
 	}
 	return n, err
@@ -178,7 +178,7 @@ func HeaderBytes(header http.Header) (bytes int) {
 // whose long reply a client could leave unread.
 func (n *Node) noteRequests(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !xNoGrow {GrowStack()}
+		GrowStack()
 		c := connOf(r.Context())
 		c.unread.Store(false)
 		c.multiplexed.Store(r.ProtoMajor > 1)

@@ -68,7 +68,6 @@ func voterGCPercent(liveBytes uint64) int {
 func gcPercent(h heap) int {
 	reserveBytes := max(reserveShare*float64(h.pointerBytes+h.stackBytes), h.allocatedBytesPerS, leastReserveBytes)
 	liveBytes := float64(h.liveBytes + h.stackBytes + 1)
-	if xGC { return 400 }
 	// At Go's own pace, a small heap would be collected after every few long prompts. Go takes no heap for less than leastLiveBytes.
 	const leastLiveBytes, roomBytes = 4 << 20, 32 << 20
 	most := min(max(100*min(h.allocatedBytesPerS, roomBytes)/max(liveBytes, leastLiveBytes), 100), 400)

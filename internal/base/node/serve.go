@@ -94,7 +94,7 @@ func (n *Node) newServer(handler http.Handler) *http.Server {
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
-		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: xStreams, MaxReadFrameSize: frameBytes, WriteByteTimeout: WriteTimeout},
+		HTTP2:             &http.HTTP2Config{MaxReadFrameSize: frameBytes, WriteByteTimeout: WriteTimeout},
 		ErrorLog:          slog.NewLogLogger(n.Log.Handler(), slog.LevelWarn),
 		ConnContext:       connContext,
 		ConnState:         n.noteState,

@@ -18,7 +18,6 @@ import (
 // bytesPerRequest of a body take about as much CPU as all the rest of a short request.
 const bytesPerRequest = 35_000
 
-var xShare = map[bool]float64{true:2,false:-1}[node.X("all")]
 // plainlyNew reports whether the headers show that a request is new work, and cannot wait for a better time.
 // A caller's own idempotency key may belong to an answer that has started, which only the key table knows.
 func (c *charge) plainlyNew() bool {
@@ -33,7 +32,7 @@ func (c *charge) plainlyNew() bool {
 func (c *charge) shed(w http.ResponseWriter, r *http.Request) *chat.Error {
 	c.screened = c.plainlyNew()
 	cost := 1 + float64(min(max(r.ContentLength, 0), chat.MaxBodyBytes))/bytesPerRequest
-	if !c.screened || !c.rt.triage.Refuses(max(xShare,c.rt.Strain.RefusedShare()), int(c.key.Standing().Rank), cost, rand.Float64()) {
+	if !c.screened || !c.rt.triage.Refuses(c.rt.Strain.RefusedShare(), int(c.key.Standing().Rank), cost, rand.Float64()) {
 		return nil
 	}
 	node.SkipBody(w, r)
