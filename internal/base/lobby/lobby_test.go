@@ -1,7 +1,6 @@
 package lobby_test
 
 import (
-	"context"
 	"net"
 	"strings"
 	"sync/atomic"
@@ -39,24 +38,30 @@ func TestWaitingConnectionsLeaveFilesForThoseWithACredential(t *testing.T) {
 			}
 			return marks.String()
 		}
-		requests, end := context.WithCancel(t.Context())
-		defer end()
+		var visits []*lobby.Visit
+		vouch := func() {
+			visit, request := enter().Visit(t.Context(), 0)
+			lobby.Vouch(request)
+			visits = append(visits, visit)
+		}
 		enter().Leave()
-		lobby.Vouch(enter().Context(requests))
+		vouch()
 		for range 10 {
 			enter()
 		}
 		assert.Equal(t, "oo..oooooooo", survivors(), "half of the files")
 
 		for range 11 {
-			lobby.Vouch(enter().Context(requests))
+			vouch()
 		}
 		assert.Equal(t, "oo..........ooooooooooo", survivors())
 		assert.False(t, l.Crowded())
-		lobby.Vouch(enter().Context(requests))
+		vouch()
 		assert.True(t, l.Crowded())
 
-		end()
+		for _, visit := range visits {
+			visit.End()
+		}
 		assert.Equal(t, 1+8, strings.Count(survivors(), "o"), "they wait again once their requests have ended")
 		assert.False(t, l.Crowded())
 	})

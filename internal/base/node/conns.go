@@ -6,7 +6,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"runtime"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -24,8 +23,6 @@ const (
 	// A connection with a body unread is drained for up to lingerTimeout, or until lingerPause passes in silence.
 	lingerTimeout = 30 * time.Second
 	lingerPause   = 5 * time.Second
-	// With over manyStreams on a connection, searching them costs more than a turn of the scheduler.
-	manyStreams = 16
 
 	tooManyLines = "HTTP/1.1 431 Request Header Fields Too Large\r\nConnection: close\r\n\r\nThe request has too many header lines.\n"
 )
@@ -118,16 +115,6 @@ func (c *conn) Read(into []byte) (n int, err error) {
 	return n, err
 }
 
-// Write lets the other streams of HTTP/2 run before it returns. net/http collects their frames for as long as a write is under way,
-// and then sends them together. Otherwise each frame has a write of its own, and three searches of all the connection's streams.
-func (c *conn) Write(data []byte) (int, error) {
-	n, err := c.Conn.Write(data)
-	if c.requests.Load() > manyStreams {
-		runtime.Gosched()
-	}
-	return n, err
-}
-
 // CloseWrite lets net/http end a reply before it closes.
 func (c *conn) CloseWrite() error {
 	if half, ok := c.Conn.(interface{ CloseWrite() error }); ok {
@@ -178,7 +165,6 @@ func HeaderBytes(header http.Header) (bytes int) {
 // whose long reply a client could leave unread.
 func (n *Node) noteRequests(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		GrowStack()
 		c := connOf(r.Context())
 		c.unread.Store(false)
 		c.multiplexed.Store(r.ProtoMajor > 1)

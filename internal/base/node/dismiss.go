@@ -20,7 +20,8 @@ func Dismiss(w http.ResponseWriter, r *http.Request) {
 
 // mayBePython also knows OpenAI's library when a program has set its own User-Agent.
 func mayBePython(r *http.Request) bool {
-	return r.UserAgent() == "" || strings.Contains(strings.ToLower(r.UserAgent()), "python") || r.Header.Get("X-Stainless-Lang") == "python"
+	agent := r.UserAgent()
+	return agent == "" || strings.Contains(agent, "python") || strings.Contains(agent, "Python") || r.Header.Get("X-Stainless-Lang") == "python"
 }
 
 // CloseIdle ends the connections that clients keep for later requests, now and as their replies end. A balancer that works by

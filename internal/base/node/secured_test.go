@@ -63,7 +63,8 @@ func serveWith(t *testing.T, waiting *lobby.Lobby) (server *http.Server, dial fu
 		_, isTLS := Conn(r.Context()).(*tls.Conn)
 		fmt.Fprint(w, isTLS && r.TLS != nil)
 	}))
-	listener := secure(clients{network.Listen("server"), waiting, &n.conns}, n.PublicTLS)
+	listener, err := secure(clients{network.Listen("server"), waiting, &n.conns}, n.PublicTLS)
+	require.NoError(t, err)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() {
 		server.Close()

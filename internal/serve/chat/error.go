@@ -6,6 +6,7 @@ import (
 	"math"
 	"net/http"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -191,13 +192,17 @@ func (e *Error) Event() []byte { return sse.Append(nil, nil, e.JSON()) }
 
 // JSON returns the error's body.
 func (e *Error) JSON() []byte {
-	param := []byte("null")
-	if e.Param != "" {
-		param = quote(e.Param)
+	const framingBytes = 160
+	body := appendQuoted(append(make([]byte, 0, len(e.Message)+framingBytes), `{"error":{"message":`...), e.Message)
+	body = append(appendQuoted(append(body, `,"type":`...), e.Kind()), `,"param":`...)
+	if e.Param == "" {
+		body = append(body, "null"...)
+	} else {
+		body = appendQuoted(body, e.Param)
 	}
-	body := fmt.Appendf(nil, `{"error":{"message":%s,"type":%q,"param":%s,"code":%s`, quote(e.Message), e.Kind(), param, quote(e.Code))
+	body = appendQuoted(append(body, `,"code":`...), e.Code)
 	if e.Reason != "" {
-		body = fmt.Appendf(body, `,"ebbgate_reason":%s`, quote(string(e.Reason)))
+		body = appendQuoted(append(body, `,"ebbgate_reason":`...), string(e.Reason))
 	}
 	return append(body, "}}"...)
 }
@@ -255,7 +260,15 @@ func ParseError(status int, body []byte) *Error {
 	return err
 }
 
-func quote(text string) []byte {
-	quoted, _ := json.Marshal(text) // a string always encodes
-	return quoted
+func quote(text string) []byte { return appendQuoted(nil, text) }
+
+// appendQuoted gives what encoding/json does. Most names and messages need no escape, and are only copied.
+func appendQuoted(to []byte, text string) []byte {
+	for _, c := range []byte(text) {
+		if special[c] || c > '~' || c == '<' || c == '>' || c == '&' {
+			quoted, _ := json.Marshal(text) // a string always encodes
+			return append(to, quoted...)
+		}
+	}
+	return append(append(append(slices.Grow(to, len(text)+2), '"'), text...), '"')
 }
