@@ -57,6 +57,8 @@ type conn struct {
 	// queuedFor is how long it waited to begin its handshake, which ended at securedAt.
 	queuedFor time.Duration
 	securedAt time.Time
+	// uploadingBytes is the sum of its requests' timedBody.owedBytes.
+	uploadingBytes atomic.Int64
 	// reused is set once a request has ended on it.
 	reused atomic.Bool
 	// requests counts those that are being served.

@@ -16,8 +16,8 @@ import (
 // round of the scheduler. They get all the CPU that nothing else wants, and a busy node's rounds are long, so there they get
 // a small share. See journal/bearing-overload.md.
 const (
-	// handshakesARound, for each thread, take about a quarter of the lag at which a router begins to refuse.
-	handshakesARound = 6
+	// handshakesARound, for each thread, take about an eighth of the lag at which a router begins to refuse.
+	handshakesARound = 3
 	// A request that begins within promptly of a handshake's end has waited for that handshake.
 	promptly = 100 * time.Millisecond
 )

@@ -18,6 +18,8 @@ const (
 	unreadTimeout = time.Second
 	// skippedBytes is the longest body that SkipBody reads.
 	skippedBytes = 1 << 20
+	// mostOwedBytes keeps one large body from counting as a queue.
+	mostOwedBytes = 1 << 20
 	// Each writeBytes of a reply has a deadline, which is moved at most once a deadlineStep.
 	writeBytes   = 64 << 10
 	deadlineStep = time.Second
@@ -46,7 +48,8 @@ func dropStalled(next http.Handler, visit *lobby.Visit, w http.ResponseWriter, r
 		reply.finish()
 		return
 	}
-	body := &timedBody{ReadCloser: r.Body, control: control}
+	body := &timedBody{ReadCloser: r.Body, control: control, conn: reply.conn, declaredBytes: r.ContentLength}
+	defer body.owe(0)
 	reply.body, r.Body = body, body
 	if !reply.multiplexed { // where net/http itself may read the body
 		body.extendDeadline(bodyTimeout)
@@ -79,7 +82,10 @@ func SkipBody(w http.ResponseWriter, r *http.Request) {
 type timedBody struct {
 	io.ReadCloser
 	control  *http.ResponseController
+	conn     *conn
 	due, set time.Time
+	// owedBytes is set while the body is being read.
+	declaredBytes, owedBytes int64
 	// whole is set at the body's end, and handlerDeadline once the handler has set a deadline of its own.
 	whole, handlerDeadline bool
 }
@@ -88,7 +94,13 @@ func (b *timedBody) Read(into []byte) (int, error) {
 	if b.set.IsZero() && !b.handlerDeadline {
 		b.extendDeadline(bodyTimeout)
 	}
+	if !b.whole {
+		b.owe(min(max(b.declaredBytes, 0), mostOwedBytes))
+	}
 	n, err := b.ReadCloser.Read(into)
+	if err != nil {
+		b.owe(0)
+	}
 	switch {
 	case b.whole, b.handlerDeadline && err == nil:
 	case err == io.EOF:
@@ -98,6 +110,21 @@ func (b *timedBody) Read(into []byte) (int, error) {
 		b.extendDeadline(time.Duration(n) * time.Second / leastBytesPerS)
 	}
 	return n, err
+}
+
+func (b *timedBody) owe(bytes int64) {
+	if bytes != b.owedBytes {
+		b.conn.uploadingBytes.Add(bytes - b.owedBytes)
+		b.owedBytes = bytes
+	}
+}
+
+// UploadingBytes is about the size of the bodies that are being read on a request's connection.
+func UploadingBytes(r *http.Request) int64 {
+	if Conn(r.Context()) == nil {
+		return 0
+	}
+	return connOf(r.Context()).uploadingBytes.Load()
 }
 
 func (b *timedBody) extendDeadline(credit time.Duration) {

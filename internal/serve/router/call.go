@@ -111,7 +111,7 @@ func (c *call) describe(hintTokens int) {
 	c.Chain = c.request.Chain
 	waitedMS, _ := strconv.ParseUint(c.client.request.Header.Get(chat.HeaderWaited), 10, 32) // without it, the wait is guessed
 	c.WaitedS = c.rt.Clock.Seconds(time.Duration(waitedMS) * time.Millisecond)
-	c.UnreadS = c.rt.Clock.Seconds(socket.SinceData(node.Conn(c.client.request.Context())))
+	c.UnreadS = c.rt.Clock.Seconds(socket.SinceData(node.Conn(c.client.request.Context())) + c.client.handshakeWait)
 	c.Screened = c.charge.screened
 	c.replyBytes = c.request.ReplyBytes()
 	c.NeverResumes = !c.request.Stream || c.client.translator != nil || chat.FromOfficialSDK(c.client.request.Header)

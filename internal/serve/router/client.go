@@ -24,6 +24,8 @@ type client struct {
 	w       http.ResponseWriter
 	request *http.Request
 	peer    string
+	// handshakeWait is how long the request waited for its connection to be secured.
+	handshakeWait time.Duration
 	// translator is nil for the engines' own APIs. chargeMemory, if set, is told how many bytes it holds.
 	translator   *dialect.Translator
 	chargeMemory func(bytes int)
@@ -45,7 +47,9 @@ type client struct {
 }
 
 func newClient(w http.ResponseWriter, r *http.Request) *client {
-	return &client{w: w, request: r, peer: peerOf(r), translator: dialect.For(r.URL.Path), out: newWriter(w, r)}
+	return &client{
+		w: w, request: r, peer: peerOf(r), handshakeWait: node.HandshakeWait(r), translator: dialect.For(r.URL.Path), out: newWriter(w, r),
+	}
 }
 
 // accept notes that a gate has the request. The heartbeats have not started yet.

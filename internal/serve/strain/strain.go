@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/ebbgate/ebbgate/internal/base/clock"
+	"github.com/ebbgate/ebbgate/internal/base/node"
 )
 
 // A node is strained once its mean lag passes calmLagS, and refuses all new work at fullLagS.
@@ -47,6 +48,8 @@ type Monitor struct {
 	state   atomic.Pointer[state]
 	queued  atomic.Bool
 	closely closeWatch
+	// threadsFull is kept only by a monitor that watches for surges.
+	threadsFull atomic.Bool
 }
 
 // New returns a monitor that its caller gives samples to, at least ten a second.
@@ -70,9 +73,13 @@ func Watch(clk clock.Clock, metrics prometheus.Registerer) (m *Monitor, stop fun
 		Name: "ebbgate_lag_seconds", Help: "How long data that has arrived waits for this process's CPU: the mean of about a second.",
 	}, m.LagS)
 	go func() {
+		var meter cpuMeter
 		for lateS := range rings {
 			lagS := lateS / m.stretch
 			m.Observe(lagS)
+			if m.closely.wanted.Load() {
+				m.ObserveCores(meter.cores(clk.NowS()/clk.Scale(), node.CPUUsed().Seconds()))
+			}
 			if lagS > calmLagS {
 				go m.watchClosely(ctx, lagS)
 			}
