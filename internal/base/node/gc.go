@@ -14,6 +14,9 @@ const (
 	reserveShare      = 0.7
 	leastReserveBytes = 8 << 20
 	reservePeriodS    = 0.5
+	// Scanning scannedBytesPerS takes about a twentieth of a core. To keep to that, garbage may grow to mostBusyShare of what is scanned.
+	scannedBytesPerS = 16 << 20
+	mostBusyShare    = 4
 )
 
 // LimitGarbage sets GOGC until ctx ends. Go lets garbage grow in proportion to the whole heap. But a router's or a gate's heap is
@@ -66,10 +69,12 @@ func voterGCPercent(liveBytes uint64) int {
 }
 
 func gcPercent(h heap) int {
-	reserveBytes := max(reserveShare*float64(h.pointerBytes+h.stackBytes), h.allocatedBytesPerS, leastReserveBytes)
+	scannedBytes := float64(h.pointerBytes + h.stackBytes)
+	busyBytes := min(h.allocatedBytesPerS*scannedBytes/scannedBytesPerS, mostBusyShare*scannedBytes)
+	reserveBytes := max(reserveShare*scannedBytes, h.allocatedBytesPerS, busyBytes, leastReserveBytes)
 	liveBytes := float64(h.liveBytes + h.stackBytes + 1)
 	// At Go's own pace, a small heap would be collected after every few long prompts. Go takes no heap for less than leastLiveBytes.
 	const leastLiveBytes, roomBytes = 4 << 20, 32 << 20
-	most := min(max(100*min(h.allocatedBytesPerS, roomBytes)/max(liveBytes, leastLiveBytes), 100), 400)
+	most := min(max(100*max(min(h.allocatedBytesPerS, roomBytes), busyBytes)/max(liveBytes, leastLiveBytes), 100), 400)
 	return int(min(max(100*reserveBytes/liveBytes, 5), most))
 }

@@ -17,6 +17,7 @@ func TestPromptsEarnNoReserve(t *testing.T) {
 	assert.Equal(t, 199, gcPercent(heap{16 * mb, mb, 0, 400 * mb}), "unless it makes garbage fast")
 	assert.Equal(t, 5, gcPercent(heap{10_000 * mb, mb, mb, 0}), "a huge one is not collected without pause")
 	assert.Equal(t, 49, gcPercent(heap{800 * mb, 30 * mb, 10 * mb, 400 * mb}), "nor more than once a second")
+	assert.Equal(t, 299, gcPercent(heap{60 * mb, 40 * mb, 20 * mb, 64 * mb}), "and less often if there is much to scan")
 }
 
 func TestOnlyALargeHeapIsMultiplied(t *testing.T) {

@@ -132,6 +132,9 @@ func (rt *Router) newCall(client *client, id string, charge *charge) (*call, *ch
 	if request.Endpoint == chat.Embeddings && class.Flexible() {
 		return nil, chat.Invalid("model", "%q may be served by more than one model, and their embeddings cannot be compared", request.Model)
 	}
+	if err := charge.shedOverdue(client.w, client.handshakeWait, class, request.PromptTokens); err != nil {
+		return nil, err
+	}
 	client.stream, client.arrived = request.Stream, time.Now()
 	c := &call{
 		rt: rt, id: id, apiKey: charge.key, request: request, commandID: rt.commandInForce(rt.Clock.NowS()),

@@ -1,11 +1,11 @@
 package router
 
 import (
-	"math"
 	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tidwall/gjson"
 
@@ -24,7 +24,7 @@ const (
 	// Bodies that share a connection of HTTP/2 wait at their client, where no lag shows them. A busy router begins to refuse
 	// once it has calmUploadBytes still to read on the connection, and refuses all at twice that.
 	calmUploadBytes = 8 << 20
-	// handshakeShare of the shortest time for a first token may go in waiting for a handshake.
+	// handshakeShare of the time for a first token may go in waiting for a handshake.
 	handshakeShare = 0.5
 )
 
@@ -36,20 +36,15 @@ func (c *charge) plainlyNew() bool {
 }
 
 // shed returns the refusal of a request for which the router has no CPU, or nil. It is due before the body is read.
-func (c *charge) shed(client *client) *chat.Error {
+func (c *charge) shed(w http.ResponseWriter, r *http.Request) *chat.Error {
 	if !c.plainlyNew() {
 		return nil
 	}
-	w, r, classes := client.w, client.request, *c.rt.classes.Load()
 	c.shedShare = c.rt.Strain.RefusedShare()
 	if c.rt.Strain.Busy() {
 		c.shedShare = max(c.shedShare, float64(node.UploadingBytes(r))/calmUploadBytes-1)
 	}
-	// The wait is in real time, since a fast clock does not make handshakes faster.
-	if slices.ContainsFunc(classes, func(class fleet.Class) bool { return client.handshakeWait.Seconds() > handshakeShare*class.FirstS }) {
-		c.shedShare = math.Inf(1)
-	}
-	if slices.ContainsFunc(classes, func(class fleet.Class) bool { return class.MayWaitS > 0 }) {
+	if slices.ContainsFunc(*c.rt.classes.Load(), func(class fleet.Class) bool { return class.MayWaitS > 0 }) {
 		return nil
 	}
 	err := c.screen(w, r.ContentLength)
@@ -77,5 +72,18 @@ func (c *charge) screen(w http.ResponseWriter, bodyBytes int64) *chat.Error {
 	if !c.rt.triage.Refuses(c.shedShare, int(c.key.Standing().Rank), cost, rand.Float64()) {
 		return nil
 	}
+	return c.refuseForCPU(w)
+}
+
+// shedOverdue refuses a request that has waited so long to shake hands that it would probably be late.
+// The wait is in real time, since a fast clock does not make handshakes faster.
+func (c *charge) shedOverdue(w http.ResponseWriter, waited time.Duration, class *fleet.Class, promptTokens int) *chat.Error {
+	if waited.Seconds() > handshakeShare*class.FirstTokenS(promptTokens) && class.MayWaitS == 0 && c.plainlyNew() {
+		return c.refuseForCPU(w)
+	}
+	return nil
+}
+
+func (c *charge) refuseForCPU(w http.ResponseWriter) *chat.Error {
 	return c.refuseFor(w, fleet.RefusedBusy, wire.ShortOfCPUMessage).Because(wire.RouterShortOfCPU)
 }

@@ -2,8 +2,10 @@ package router_test
 
 import (
 	"bufio"
+	"context"
 	"io"
 	"net/http"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -12,6 +14,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/auth"
 	"github.com/ebbgate/ebbgate/internal/base/socket/sockettest"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
@@ -72,4 +75,71 @@ func TestAStrainedRouterRefusesALowPriorityFirstAndDrawsOnce(t *testing.T) {
 		}
 		assert.Positive(t, refused)
 	})
+}
+
+func TestWhereAClassCanWaitTheOthersAreRefusedUnparsed(t *testing.T) {
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		s := newSite(t, layout{machines: 1})
+		classes := fleet.DefaultClasses()
+		classes[1].MayWaitS = 60
+		s.routers[0].SetClasses(classes)
+		s.routers[0].lag.Set(starvedS)
+		invalid := map[string]any{"n": -1, "model": classes[0].Name}
+		s.send(ask{extra: invalid}).requireError(t, http.StatusTooManyRequests, chat.CodeOverloaded)
+		invalid["model"] = classes[1].Name
+		assert.Equal(t, http.StatusBadRequest, s.send(ask{extra: invalid}).StatusCode, "it can wait, so it is parsed")
+	})
+}
+
+// The tests below are on real sockets, since only a node's own server knows of connections.
+
+func TestABusyRouterRefusesBehindAQueueOfUploads(t *testing.T) {
+	s := newSite(t, layout{machines: 1})
+	client, _ := s.secure(true)
+	status := func() int {
+		response, err := client.Do(s.request(ask{whole: true}))
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		return response.StatusCode
+	}
+	require.Equal(t, http.StatusOK, status())
+	uploads, abandon := context.WithCancel(t.Context())
+	defer abandon()
+	for range 20 {
+		request := s.request(ask{}).WithContext(uploads)
+		stalled, _ := io.Pipe()
+		context.AfterFunc(uploads, func() { stalled.Close() })
+		request.Body, request.GetBody, request.ContentLength = stalled, nil, 1<<20
+		go func() { _, _ = client.Do(request) }() //nolint:bodyclose // it gets no response
+	}
+	s.await("the uploads to begin", func() bool { return s.budgetUsed() > 60<<20 })
+	assert.Equal(t, http.StatusOK, status(), "with time to spare, it is the clients who are slow")
+
+	s.routers[0].lag.ObserveCores(float64(runtime.GOMAXPROCS(0)))
+	s.await("a refusal", func() bool { return status() == http.StatusTooManyRequests })
+	abandon()
+	s.await("an answer", func() bool { return status() == http.StatusOK })
+}
+
+func TestARequestWhoseTimeWentInWaitingToShakeHandsIsRefused(t *testing.T) {
+	s := newSite(t, layout{machines: 1})
+	classes := fleet.DefaultClasses()
+	for i := range classes {
+		classes[i].FirstS, classes[i].PerPromptTokenMs = 1e-9, 0 // which any wait uses up
+	}
+	s.routers[0].SetClasses(classes)
+	client, _ := s.secure(false)
+	shortOfCPU := func() bool {
+		response, err := client.Do(s.request(ask{whole: true}))
+		require.NoError(t, err)
+		defer response.Body.Close()
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		return strings.Contains(string(body), string(wire.RouterShortOfCPU))
+	}
+	s.await("a refusal on a new connection", func() bool {
+		client.CloseIdleConnections()
+		return shortOfCPU()
+	})
+	s.await("none on one that is used again", func() bool { return !shortOfCPU() })
 }

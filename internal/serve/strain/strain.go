@@ -37,6 +37,8 @@ type state struct {
 	lagS, awakeS, atS float64
 	// longLagS is their mean over five times as long.
 	longLagS float64
+	// lastingLagS is lagS, less what the process's own surges have added. That part is gone as soon as the load falls.
+	lastingLagS float64
 }
 
 // Monitor measures a process's lag: how long data that has arrived waits to be
@@ -92,9 +94,13 @@ func Watch(clk clock.Clock, metrics prometheus.Registerer) (m *Monitor, stop fun
 func (m *Monitor) Observe(lagS float64) {
 	last, nowS := m.state.Load(), m.clock.NowS()
 	lagS = min(max(lagS, 0), longestLagS)
+	lastingS := lagS
+	if m.surging() && m.threadsFull.Load() {
+		lastingS = min(lagS, calmLagS)
+	}
 	m.state.Store(&state{
 		lagS: last.lagS + newestShare*(lagS-last.lagS), longLagS: last.longLagS + newestShare/5*(lagS-last.longLagS),
-		awakeS: m.awakeAt(last, nowS), atS: nowS,
+		lastingLagS: last.lastingLagS + newestShare*(lastingS-last.lastingLagS), awakeS: m.awakeAt(last, nowS), atS: nowS,
 	})
 }
 

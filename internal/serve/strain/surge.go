@@ -128,7 +128,7 @@ func (m *Monitor) OwnLagS() float64 {
 // RefusedShare is the share of new work that the node should refuse now. It is 0 or less for none.
 // The share grows with the lag, so that load settles instead of swinging.
 func (m *Monitor) RefusedShare() float64 {
-	lagS := m.LagS()
+	lagS := m.state.Load().lastingLagS
 	if m.surging() {
 		lagS = max(lagS, m.presentLagS())
 	}

@@ -1,6 +1,7 @@
 package strain_test
 
 import (
+	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -73,4 +74,20 @@ func TestAnIdleProcessOnACrowdedHostHasNoSurge(t *testing.T) {
 		}
 		assert.Negative(t, m.RefusedShare())
 	})
+}
+
+func TestRefusalsEndWithASurgeThatTheProcessItselfCaused(t *testing.T) {
+	for cores, refusesAfter := range map[float64]bool{float64(runtime.GOMAXPROCS(0)): false, 0.3: true} {
+		synctest.Test(t, func(t *testing.T) {
+			m := strain.New(clock.New(1))
+			m.ObserveCores(cores)
+			for range 100 {
+				sampleClosely(m, 25*time.Millisecond, 50*time.Millisecond)
+				m.Observe(0.025)
+			}
+			assert.InDelta(t, 0.75, m.RefusedShare(), 0.01)
+			sampleClosely(m, time.Millisecond, 5*time.Millisecond)
+			assert.Equal(t, refusesAfter, m.RefusedShare() > 0.1, "a lag that others cause may be back at any moment")
+		})
+	}
 }
