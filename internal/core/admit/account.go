@@ -257,6 +257,7 @@ func (a *Account) Propose(nowS float64, proposal Proposal, current plan.Held, se
 	if refusal := a.standsAside(nowS, &proposal, &candidate); refusal != fleet.Admitted {
 		return nil, refusal
 	}
+	candidate.wakes = (role == plan.Closed || role == plan.Capped) && len(a.tickets) == a.reservations
 	a.turn.take(nowS, &candidate)
 	a.joinRound(&candidate)
 	a.unforeseen.admit(nowS, &candidate)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/action"
 	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
@@ -50,9 +51,11 @@ type call struct {
 	router *router
 	life   int
 	text   []wire.RunID
-	// held is its reservation at heldAt. worked is set once it has committed or joined a run.
-	held   *run
-	heldAt reach.Gate
+	// sent is the last proposal that it has sent, and waits counts its waits for replies.
+	sent  action.ProposalID
+	waits int
+	// held has its reservations. worked is set once it has committed or joined a run.
+	held   []reservation
 	worked bool
 	// source is the run that it reads at sourceAt, and rest what it has had of that, and holds back until the table has decided.
 	source   *run
@@ -60,6 +63,11 @@ type call struct {
 	rest     []wire.RunID
 	// closed is set once the gate has closed that stream.
 	closed bool
+}
+
+type reservation struct {
+	*proposal
+	*run
 }
 
 func (c *client) send() {
@@ -109,29 +117,19 @@ func (c *call) act() {
 	if c.current != c && w.random.IntN(5) == 0 { // its router has seen that the client has left
 		c.Cancel()
 	}
-	if held := c.held; held != nil && !c.Reserved() {
-		c.held = nil
-		r.ask(c.heldAt, 0, func(*gate) { held.revoke() }, func(bool, reach.Symptom) {})
-	}
+	c.held = slices.DeleteFunc(c.held, func(held reservation) bool {
+		if held.closed {
+			r.ask(held.Gate, 0, func(*gate) { held.revoke() }, func(bool, reach.Symptom) {})
+		}
+		return held.closed
+	})
 	if c.State != streaming && !c.Finishing() {
 		c.rest = nil
 		c.closeSource()
 	}
 	switch c.State {
 	case proposing:
-		var held *run
-		reply := &wire.Reply{Refusal: fleet.RefusedDown, Draining: true}
-		c.ask(func(g *gate) {
-			if !g.stopping && w.nowS < w.noRoomUntilS {
-				reply = &wire.Reply{Refusal: w.refusal}
-			} else if !g.stopping {
-				held = w.reserve(g, 0)
-				reply = &wire.Reply{Run: held.id, Model: big}
-			}
-		}, func() {
-			c.held, c.heldAt = held, c.Gate
-			c.Replied(w.nowS, reply)
-		})
+		c.awaitReplies()
 	case consulting:
 		r.askTable(c.Op, c.Wait.MostS, func(result keytable.Result) {
 			c.Consulted(w.nowS, result)
@@ -165,6 +163,48 @@ func (c *call) act() {
 	default:
 		c.finish()
 	}
+}
+
+// awaitReplies sends the proposals that are new.
+func (c *call) awaitReplies() {
+	for _, p := range c.open {
+		if p.ID > c.sent {
+			c.sent = p.ID
+			c.propose(p)
+		}
+	}
+	c.waits++
+	wait := c.waits
+	c.on(&c.router.process, c.Wait.LeastS, func() {
+		if c.waits == wait && c.State == proposing {
+			c.Woke(c.nowS)
+			c.act()
+		}
+	})
+}
+
+func (c *call) propose(p *proposal) {
+	w, reply := c.world, &wire.Reply{Refusal: fleet.RefusedDown, Draining: true}
+	var held *run
+	c.router.ask(p.Gate, 2*reach.SlowWaitS, func(g *gate) {
+		if !g.stopping && w.nowS < w.noRoomUntilS {
+			reply = &wire.Reply{Refusal: w.refusal}
+		} else if !g.stopping {
+			held = w.reserve(g, 0)
+			reply = &wire.Reply{Run: held.id, Model: big}
+		}
+	}, func(ok bool, found reach.Symptom) {
+		if p.closed {
+			return
+		}
+		if c.turnTo(p); !ok {
+			c.log("%s has no reply from %s to a proposal", c.name, p.Gate.Name)
+			c.Unanswered(w.nowS, found)
+		} else if c.Replied(w.nowS, reply); held != nil {
+			c.held = append(c.held, reservation{p, held})
+		}
+		c.act()
+	})
 }
 
 func (c *call) ask(serve func(*gate), replied func()) {

@@ -134,9 +134,9 @@ func TestASearchTurnsToTheEmptiestOnceItsTimeIsNeededForReading(t *testing.T) {
 }
 
 func TestAContextWithNoTimeToSpareWaitsLittleForAGate(t *testing.T) {
-	_, r := breakOff(false, 30_000)
+	s, r := breakOff(false, 30_000)
 	assert.True(t, r.Proposal.LastResort)
-	assert.Less(t, r.Wait.MostS, reach.PromptS)
+	assert.Less(t, r.outwait(&s.nowS), reach.PromptS)
 }
 
 // brokenOnAnIsland returns a request whose run has just been lost, with most gates.

@@ -34,11 +34,19 @@ func TestASearchTellsEachGateOfTheOthersOverdueAnswers(t *testing.T) {
 	s := newSite(4, 1)
 	r := s.begin(attempt.Spec{PromptTokens: 100})
 	asked, proposals := map[string]bool{}, 0
-	for ; r.State == proposing; proposals++ {
-		asked[r.Gate.Name] = true
-		others := float32(len(asked) - 1)
-		assert.Equal(t, admit.Overdue{Answers: 3 * others, Usual: others}, r.Proposal.Peers)
-		r.Replied(s.nowS, &wire.Reply{Refusal: fleet.RefusedMemory, Overdue: admit.Overdue{Answers: 3, Usual: 1}})
+	for r.State == proposing {
+		round := r.unreplied()
+		for _, p := range round {
+			others := float32(len(asked))
+			if asked[p.Gate.Name] {
+				others--
+			}
+			assert.Equal(t, admit.Overdue{Answers: 3 * others, Usual: others}, p.Proposal.Peers)
+		}
+		for _, p := range round {
+			asked[p.Gate.Name], proposals = true, proposals+1
+			r.Replied(s.nowS, &wire.Reply{Refusal: fleet.RefusedMemory, Overdue: admit.Overdue{Answers: 3, Usual: 1}})
+		}
 	}
 	assert.Greater(t, proposals, len(asked), "some were asked twice")
 }

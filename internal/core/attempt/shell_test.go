@@ -1,6 +1,8 @@
 package attempt_test
 
 import (
+	"slices"
+
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/attempt/action"
 	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
@@ -52,11 +54,17 @@ type request struct {
 	holding bool
 
 	site string
-	// reserved and workerReserved are set while a gate's reservation is open.
-	reserved, workerReserved bool
-	verdict                  *wire.Verdict
-	prolonged                *action.ProlongText
-	steppedS                 float64
+	// open has the proposals whose streams are open. Gate and Proposal are those of the first that awaits its reply, which has the id asked.
+	open      []*proposal
+	asked     action.ProposalID
+	verdict   *wire.Verdict
+	prolonged *action.ProlongText
+	steppedS  float64
+}
+
+type proposal struct {
+	action.Propose
+	replied, closed bool
 }
 
 func (r *request) step(nowS float64, e event.Event) {
@@ -75,9 +83,13 @@ func (r *request) note(a action.Action) {
 	}
 	switch a := a.(type) {
 	case action.Close:
-		r.reserved = r.reserved && a != action.CloseProposal
-		r.workerReserved = r.workerReserved && a != action.CloseWorkerProposal
 		r.holding = r.holding && a != action.CloseRelay
+	case action.CloseProposal:
+		at := slices.Index(r.open, r.proposal(action.ProposalID(a)))
+		r.open[at].closed = true
+		r.open = slices.Delete(r.open, at, at+1)
+	case *action.Propose:
+		r.open = append(r.open, &proposal{Propose: *a})
 	case *action.SendVerdict:
 		r.verdict = new(a.Verdict)
 	case *action.ProlongText:
@@ -86,8 +98,9 @@ func (r *request) note(a action.Action) {
 		r.State, r.Limit = entering, a.Limit
 	case *action.Locate:
 		r.State, r.Gate, r.Wait = locating, a.Gate, a.Wait
-	case *action.Propose:
-		r.State, r.Gate, r.Wait, r.Proposal = proposing, a.Gate, a.Wait, a.Proposal
+	case *action.AwaitReplies:
+		r.State, r.Wait = proposing, reach.Wait{LeastS: a.ForS}
+		r.turnTo(r.unreplied()[0])
 	case *action.Attach:
 		r.State, r.Gate, r.Wait, r.Attach = attaching, a.Gate, a.Wait, a.Attach
 		r.Source = wire.Pointer{Gate: a.Gate, Run: a.Attach.Run}
@@ -114,18 +127,48 @@ func (r *request) note(a action.Action) {
 	}
 }
 
+func (r *request) proposal(id action.ProposalID) *proposal {
+	return r.open[slices.IndexFunc(r.open, func(p *proposal) bool { return p.ID == id })]
+}
+
+func (r *request) unreplied() []*proposal {
+	return slices.DeleteFunc(slices.Clone(r.open), func(p *proposal) bool { return p.replied })
+}
+
+// turnTo chooses the proposal that Replied and Unanswered are about.
+func (r *request) turnTo(p *proposal) { r.asked, r.Gate, r.Proposal = p.ID, p.Gate, p.Proposal }
+
+// reservations counts the open proposals that have had a reply, at workers or at other instances.
+func (r *request) reservations(atWorkers bool) (count int) {
+	for _, p := range r.open {
+		if p.replied && p.Proposal.Prefill == atWorkers {
+			count++
+		}
+	}
+	return count
+}
+
+// outwait lets no gate reply, and returns how long the request keeps its first proposal open.
+func (r *request) outwait(nowS *float64) float64 {
+	fromS := *nowS
+	for first := r.unreplied()[0]; !first.closed; r.Woke(*nowS) {
+		*nowS += r.Wait.LeastS
+	}
+	return *nowS - fromS
+}
+
 // endRelay is step for an event that ends a relay, which has the reservations' streams.
 func (r *request) endRelay(nowS float64, e event.Event) {
 	if r.State == streaming {
-		r.reserved, r.workerReserved = false, false
+		r.open = nil
 	}
 	r.step(nowS, e)
 }
 
 func (r *request) Status() attempt.Status { return r.machine.Status() }
 func (r *request) Accepted() bool         { return r.Status().Accepted }
-func (r *request) Reserved() bool         { return r.reserved }
-func (r *request) WorkerReserved() bool   { return r.workerReserved }
+func (r *request) Reserved() bool         { return r.reservations(false) > 0 }
+func (r *request) WorkerReserved() bool   { return r.reservations(true) > 0 }
 func (r *request) Finishing() bool        { return r.holding }
 
 // Site is the peer that the request is forwarding to, or streaming from.
@@ -160,12 +203,8 @@ func (r *request) BeginGuest(nowS float64, router *attempt.Router, from string, 
 }
 
 func (r *request) Replied(nowS float64, reply *wire.Reply) {
-	if r.Proposal.Prefill {
-		r.workerReserved = true
-	} else {
-		r.reserved = true
-	}
-	r.step(nowS, event.Replied{Reply: *reply})
+	r.proposal(r.asked).replied = true
+	r.step(nowS, event.Replied{Proposal: r.asked, Reply: *reply})
 }
 
 func (r *request) Finish(nowS float64, progress event.Progress) {
@@ -206,7 +245,11 @@ func (r *request) ClientChecked(nowS float64, ok bool) {
 func (r *request) Withdrawn(nowS float64, ok bool) { r.step(nowS, event.Withdrawn{Unsent: ok}) }
 
 func (r *request) Unanswered(nowS float64, s reach.Symptom) {
-	r.step(nowS, event.Unanswered{Symptom: s})
+	e := event.Unanswered{Symptom: s}
+	if r.State == proposing {
+		e.Proposal = r.asked
+	}
+	r.step(nowS, e)
 }
 func (r *request) Attached(nowS float64, a wire.Attached) { r.step(nowS, event.Attached{Reply: a}) }
 func (r *request) Forwarded(nowS float64, v wire.Verdict) { r.step(nowS, event.Forwarded{Verdict: v}) }

@@ -33,6 +33,8 @@ type reservation struct {
 	prefixTokens, relayed, shownTokens int
 	// restarts is set until the client has been told that reasoning starts again.
 	restarts, committed bool
+	// released is set once its router has closed its stream with no commit.
+	released bool
 	// held is set while its commit waits for a round, and the router that sent it is still there.
 	held bool
 	// endHeld is set while its last token must wait for the key table.
@@ -48,6 +50,9 @@ type reservation struct {
 
 func (in *instance) propose(r *request, proposal *wire.Proposal) (*reservation, wire.Reply) {
 	m, now := in.machine, in.now()
+	if m.latch.Shut() {
+		return nil, wire.Reply{Refusal: fleet.RefusedClosed, Draining: m.stopped > 0}
+	}
 	ticket, refusal, load := in.state.Propose(now, &proposal.Proposal, false, m.held, m.seat, in.position)
 	if refusal == fleet.RefusedPrefill { // tokens only add slack, so the account need hear of the latest only now
 		in.catchUp()
@@ -62,7 +67,7 @@ func (in *instance) propose(r *request, proposal *wire.Proposal) (*reservation, 
 		reply.Overdue = in.account.Overdue(now.S)
 		return nil, reply
 	}
-	reply.HandoverS = ticket.HandoverS()
+	reply.HandoverS, reply.Wakes = ticket.HandoverS(), ticket.Wakes()
 	res := reuse(&in.world.spareReservations)
 	*res = reservation{id: reply.Run, model: reply.Model, instance: in, request: r, account: in.account, reservedS: now.S}
 	res.state.Owner, res.salt = res, proposal.Passage.Salt

@@ -66,12 +66,11 @@ type call struct {
 	// replyBytes is what a gate should set aside for the answer.
 	replyBytes int
 	// outgrown is set once output that was held back has outgrown a gate. The next must have room for the largest answer.
-	outgrown bool
-	// reservation and attached are the open streams of a proposal and of an attach.
-	reservation, attached *gatelink.Stream
-	// workerReservation is that of a proposal to a prefill worker.
-	workerReservation *gatelink.Stream
-	away              away
+	outgrown  bool
+	proposals proposals
+	// attached is the open stream of an attach.
+	attached *gatelink.Stream
+	away     away
 	// cannotContinue says why no new run could carry on the answer, and reason is the last engine's for turning it down.
 	cannotContinue, reason *chat.Error
 	// turn is nil for a request that cannot wait.
@@ -169,6 +168,9 @@ func (c *call) verdict() *chat.Error {
 	retryAfter := c.rt.Clock.Real(end.RetryAfterS)
 	if end.Refused() {
 		c.rt.metrics.refusals[end.Refusal].Inc()
+		if !c.Status().Accepted {
+			c.tellSearch()
+		}
 	}
 	switch end.Outcome {
 	case wire.Completed:

@@ -101,6 +101,7 @@ func (s *Search) PromptRead(countedTokens int) []action.Action {
 
 // AppendNotices adds those of the present step.
 func (s *Search) AppendNotices(actions []action.Action) []action.Action {
+	actions = s.appendProposals(actions)
 	if d := &s.directory; d.due {
 		d.due = false
 		return append(actions, &d.tell)
