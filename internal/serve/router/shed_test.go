@@ -110,7 +110,7 @@ func TestABusyRouterRefusesBehindAQueueOfUploads(t *testing.T) {
 		stalled, _ := io.Pipe()
 		context.AfterFunc(uploads, func() { stalled.Close() })
 		request.Body, request.GetBody, request.ContentLength = stalled, nil, 1<<20
-		go func() { _, _ = client.Do(request) }() //nolint:bodyclose // it gets no response
+		go func() { _, _ = client.Do(request) }()
 	}
 	s.await("the uploads to begin", func() bool { return s.budgetUsed() > 60<<20 })
 	assert.Equal(t, http.StatusOK, status(), "with time to spare, it is the clients who are slow")
