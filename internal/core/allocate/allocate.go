@@ -95,7 +95,7 @@ func (a *Allocator) Step(order *plan.Order, roles []plan.Role) Choice {
 	for _, p := range a.f.Pools {
 		a.Lanes[p.ID].BriefBusy = 0
 		laid := a.layOut(p, commanded, roles)
-		if laid.Lanes != nil && !shedding && !a.flooded(p) {
+		if laid.Steered() && !shedding && !a.flooded(p) {
 			a.f.Expect(p, a.chosen.Allocation, a.Lanes[p.ID].BriefBusy)
 		}
 		laid.Waiting = a.pace(p, choice.Routing.Held, commanded)

@@ -154,7 +154,7 @@ func (a *Allocator) rankedClaims(e *forecast.Estimate, budgets []budget, openW f
 	for _, p := range e.Pools {
 		for at, i := range p.Instances {
 			feeds := e.FeedsOf[i.Slot]
-			if i.Role == plan.Keeper || !slices.ContainsFunc(feeds, func(id int) bool { return budgets[id].limited }) {
+			if !slices.ContainsFunc(feeds, func(id int) bool { return budgets[id].limited }) {
 				continue
 			}
 			idleW := p.IdleGain * i.Hardware.Profile.IdleW

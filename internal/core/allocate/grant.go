@@ -3,8 +3,10 @@ package allocate
 import (
 	"math"
 
+	"github.com/ebbgate/ebbgate/internal/core/forecast"
 	"github.com/ebbgate/ebbgate/internal/core/lease"
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
 // Other sites' offers rest on this site's grants, and a call sends all of that work at once. So a grant has only the power that
@@ -13,12 +15,11 @@ import (
 const (
 	// guestPowerShare of the power that is to spare is granted in the end, so that the site is not for ever on the edge of turning guests away.
 	guestPowerShare = 0.9
-	// Only unusedShare of that is granted before guests use it. The rest is for what their price leaves out: they add noise,
-	// which widens the site's margins, and their keepers are not packed.
-	unusedShare = 0.7
-	// Contexts cause that noise and the step in power, since other guests share instances that are awake. So power is held back in
-	// proportion to their rereading, and in full from fullRereading. That figure is fitted to drills, and not derived.
+	// Arriving guests' contexts cause a step in power, since other guests share instances that are awake. So a grant is held to
+	// what the site can take at once in proportion to their reading, and in full from fullRereading. That figure is fitted to drills.
 	fullRereading = 1.5
+	// While contexts are read again their answers have yet to build up, and draw only arrivingShare of what they will.
+	arrivingShare = 0.5
 	// No mean over limitWindowS may pass a limit.
 	limitWindowS = 10
 	// Packing begins packLagS after guests arrive, once reports have shown their power.
@@ -42,25 +43,46 @@ func (o *opening) follow(nowS, kw float64) float64 {
 	return max(kw, o.meanKW)
 }
 
-// grantKW is the power that all guests together may draw, when those that are here are priced at presentKW.
-// rereading is the power for reading the asked work's contexts again, over that for the rest of the work.
-func (a *Allocator) grantKW(presentKW, rereading float64) float64 {
-	kw := a.grantUnderCeilingsKW(presentKW, rereading)
+// guestPower is what guests add to the accelerators' power when they are packed. A guest's context is read once, and then hits.
+// So those who are here cost what the site's own turns do, and only those who are yet to come cost a miss as well.
+type guestPower struct {
+	presentKW, askedKW float64
+	// rereadKW is for reading the contexts of the asked work, which only its sender has cached.
+	rereadKW float64
+}
+
+func (g *guestPower) add(p *forecast.Pool, present, asked forecast.Load) {
+	presentW, _ := packedW(p, present)
+	askedW, _ := packedW(p, asked)
+	loose := p.LooseFactor()
+	g.presentKW += loose * presentW / 1000
+	g.askedKW += loose * askedW / 1000
+	g.rereadKW += plan.ReadJ(&p.Profile, asked.CachedTokens) / 1000
+}
+
+// afterStepKW is the power of all guests, once so many more have come as add stepKW while they arrive.
+func (g *guestPower) afterStepKW(stepKW float64) float64 {
+	return g.presentKW + stepKW*numeric.Ratio(g.askedKW, max(g.rereadKW+arrivingShare*g.askedKW, g.askedKW))
+}
+
+// grantKW is the power that all guests together may draw.
+func (a *Allocator) grantKW(g *guestPower) float64 {
+	kw := a.grantUnderCeilingsKW(g)
 	if ramp, limited := a.Limits[RampLimit]; limited {
-		return min(kw, presentKW+a.suddenKW(ramp.LevelKW))
+		return min(kw, g.afterStepKW(a.suddenKW(ramp.LevelKW)/a.f.Site.SettledGain))
 	}
 	return kw
 }
 
-func (a *Allocator) grantUnderCeilingsKW(presentKW, rereading float64) float64 {
+func (a *Allocator) grantUnderCeilingsKW(g *guestPower) float64 {
 	spareKW := a.spareKW()
 	if math.IsInf(spareKW, 1) {
 		return spareKW
 	}
-	lastingKW := guestPowerShare * max(presentKW+spareKW, 0)
-	atOnceKW := min(guestPowerShare*(presentKW+unusedShare*spareKW), presentKW+a.suddenKW(a.lowestLevelKW()))
-	atOnceKW = min(a.opening.follow(a.f.NowS, max(atOnceKW, 0)), lastingKW)
-	return numeric.Between(lastingKW, atOnceKW, min(rereading/fullRereading, 1))
+	lastingKW := guestPowerShare * max(g.presentKW+spareKW/a.f.Site.SettledGain, 0)
+	atOnceKW := min(g.afterStepKW(guestPowerShare*a.suddenKW(a.lowestLevelKW())), lastingKW)
+	atOnceKW = min(a.opening.follow(a.f.NowS, atOnceKW), lastingKW)
+	return numeric.Between(lastingKW, atOnceKW, min(numeric.Ratio(g.rereadKW, g.askedKW)/fullRereading, 1))
 }
 
 // lowestLevelKW is the lowest of the site's ceiling and its commands in force.

@@ -15,27 +15,24 @@ func (a *Allocator) Hosts() bool {
 }
 
 // GuestRoom is how many packed instances of each pool all guests together may fill: within the latency targets and every limit,
-// by packing alone, and with a commitment still on offer. present is their load now, outside the keepers.
+// by packing alone, and with a commitment still on offer. present is their load now.
 // Pools share the power in the proportions of asked.
 func (a *Allocator) GuestRoom(present, asked []forecast.Load) []float64 {
 	rooms := make([]float64, len(a.f.Pools))
 	if !a.Hosts() {
 		return rooms
 	}
-	gainKW := a.f.Site.SettledGain / 1000
-	presentKW, askedKW, cachedKW, sizes := 0.0, 0.0, 0.0, make([]float64, len(rooms))
+	var power guestPower
+	sizes := make([]float64, len(rooms))
 	for id, p := range a.f.Pools {
 		if len(p.Instances) == 0 {
 			continue
 		}
 		own := p.InstancesFor(p.SteadyLoad(nil), p.PackedS()) - p.InstancesFor(present[id], p.PackedS())
 		rooms[id], sizes[id] = max(guestShare*float64(p.Uncapped())-own, 0), p.InstancesFor(asked[id], p.PackedS())
-		presentKW += gainKW * (guestsW(p, present[id]) + guestsW(p, p.Away.KeptGuests))
-		askedKW += gainKW * guestsW(p, asked[id])
-		cachedW, _ := packedW(p, asked[id])
-		cachedKW += gainKW * cachedW
+		power.add(p, present[id], asked[id])
 	}
-	times := numeric.Ratio(a.grantKW(presentKW, numeric.Ratio(askedKW-cachedKW, cachedKW)), askedKW)
+	times := numeric.Ratio(a.grantKW(&power), power.askedKW)
 	kept := 1 - a.ladder.routing(a.chosen.uses).TurnedAway
 	for id, size := range sizes {
 		if size > 0 {
@@ -43,13 +40,4 @@ func (a *Allocator) GuestRoom(present, asked []forecast.Load) []float64 {
 		}
 	}
 	return rooms
-}
-
-// guestsW is the power that a grant sets aside for a load. Its contexts are cached only at the site that sends it, so it is priced
-// as if none were. Each context is read only once, so that reading may also use the power that guestPowerShare leaves.
-// Guests who are here have the same price, so a grant grows by the power that they prove not to need.
-func guestsW(p *forecast.Pool, load forecast.Load) float64 {
-	cachedW, _ := packedW(p, load)
-	uncachedW, _ := packedW(p, load.Uncached())
-	return max(cachedW, guestPowerShare*uncachedW)
 }

@@ -45,6 +45,8 @@ type Lanes struct {
 	BriefTokens float64
 	// Fill scales the requests that try to be alone. It rises while more instances stand vacant than were meant to.
 	Fill float64
+	// FillWorth is plan.Prices'. It takes the place of Fill in a priced pool.
+	FillWorth float64 `cbor:",omitempty"`
 	// Lean is the share by which more instances are kept awake than spreading keeps busy. It rises while the pool draws less than that would.
 	Lean float64
 	// Headroom is the share by which the pool should have more than its fewest instances. Under a limit it rises while gates decline often.

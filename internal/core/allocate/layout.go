@@ -48,9 +48,13 @@ func (a *Allocator) layOut(p *forecast.Pool, commanded bool, roles []plan.Role) 
 	limited := saving || takesMovedWork(p, a.chosen.Moves) && busy < len(p.Instances)
 	pay := a.Prepare && p.SpreadPaces.MedianS > 0 && s.lanesPay(len(p.Instances), a.f.TrafficAgeS)
 	pay = pay || a.Prepare && grouped(p) && s.counts[plan.Heavy] > leastLacking
+	priced := false
 	switch {
 	case a.chosen.Unsteered || a.f.UnheardS > 0 && limited:
 		open(p.Instances[:busy], roles)
+	case p.Priced && a.f.UnheardS == 0:
+		priced = true
+		a.layOutPriced(p, busy, roles)
 	case limited || pay && a.f.UnheardS == 0:
 		lay := layout{Forecaster: a.f, pool: p, shape: s, roles: roles}
 		lay.divide(lay.awake())
@@ -59,9 +63,10 @@ func (a *Allocator) layOut(p *forecast.Pool, commanded bool, roles []plan.Role) 
 		open(p.Instances[:max(p.Uncapped(), busy)], roles)
 		l.CalmS, l.Fill = 0, 1
 	}
+	result.Prices = a.prices(p, priced, uncut)
 	l.Unaided = result.Lanes != nil && s.cohorts.filling == 0
 	result.Unaided = l.Unaided
-	l.Free = result.Lanes != nil && uncut >= 1 && !l.Eased && !commanded
+	l.Free = result.Steered() && uncut >= 1 && !l.Eased && !commanded
 	// Ranked order puts first the instances that cost least to wake: those that will be busy anyway.
 	for _, i := range p.Instances {
 		role := roles[i.Slot]
@@ -112,10 +117,6 @@ func (l *layout) divide(awake []*forecast.Instance) {
 	filling := l.shape.cohorts.filling
 	for _, i := range awake {
 		switch {
-		case i.Role == plan.Keeper: // it is lent, for one request at a time
-			if i.Running() == 0 {
-				l.roles[i.Slot] = plan.Spare
-			}
 		case i.Role == plan.Open || i.Role == plan.Heavy:
 			present[i.Role] = append(present[i.Role], i)
 		case i.Role == plan.Cohort && filling > 0 && float64(i.Running()) < l.cohortSize(i):
@@ -160,7 +161,7 @@ func (l *layout) awake() (awake []*forecast.Instance) {
 			others = append(others, candidate{l.slowness(i) - 1, at})
 		case i.Role == plan.Quick: // it gives way only to one that is clearly faster
 			others = append(others, candidate{l.slowness(i) - swapGain/2, at})
-		case i.Role != plan.Keeper:
+		default:
 			others = append(others, candidate{l.slowness(i), at})
 		}
 	}

@@ -3,6 +3,7 @@ package allocate
 import "github.com/ebbgate/ebbgate/internal/core/forecast"
 
 // awayLever sends requests to other grid areas. Its use is a share of the requests that may leave the area, the same in every flow.
+// Those whose long contexts are cached here are left to contextsLever.
 // A conversation therefore leaves whole, whichever tiers its turns are in, and peers get the mix of work that they have granted room for.
 // Routers send very long prompts last (plan.Away.Draw). That changes the mix, but not the share of the work.
 //
@@ -27,11 +28,8 @@ func pullAway(e *forecast.Estimate, use float64, a *forecast.Allocation) {
 		if f == nil {
 			continue
 		}
-		pool, move := &e.Pools[f.FirstPool].Away, &a.Moves[id]
-		leaving := pool.Leaving(use)
-		move.Away = leaving * f.MovableShare * (1 - move.Held)
+		move, leaving := &a.Moves[id], e.Pools[f.FirstPool].Away.Leaving(use)
+		move.Away = leaving * f.MovableShare * (1 - f.ContextShare) * (1 - move.Held)
 		move.Taken = min(move.Taken+move.Away, 1)
-		// A conversation that has left stays away, since its context is no longer cached here.
-		move.Contexts = min(leaving*pool.MovableContexts, pool.GoneContexts)
 	}
 }

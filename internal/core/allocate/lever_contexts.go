@@ -20,8 +20,9 @@ func contextsLever() *lever {
 		pull: func(e *forecast.Estimate, use float64, a *forecast.Allocation) {
 			for id, f := range e.Flows {
 				if f != nil {
-					pool := &e.Pools[f.FirstPool].Away
-					a.Moves[id].Contexts = max(a.Moves[id].Contexts, pool.Leaving(use)*pool.MovableContexts)
+					move := &a.Moves[id]
+					away := e.Pools[f.FirstPool].Away.Leaving(use) * f.MovableShare * f.ContextShare * (1 - move.Held)
+					move.Away, move.Taken = move.Away+away, min(move.Taken+away, 1)
 				}
 			}
 		},

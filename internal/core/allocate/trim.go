@@ -8,7 +8,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
-// Most of a cut's noise lasts a second or two: prompts come unevenly, and keepers wake. Closing an instance is too slow for that.
+// Most of a cut's noise lasts a second or two: prompts come unevenly, and long contexts wake their homes. Closing an instance is too slow for that.
 // But a prompt draws its power as soon as it starts, so a site that sends work away can offset the noise with the share that it sends.
 // See journal/trimming-a-cut.md.
 

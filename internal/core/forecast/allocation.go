@@ -51,8 +51,6 @@ type Move struct {
 	To           int
 	// Held is the part of Taken that waits, and Away the part that leaves the area.
 	Held, Away float64
-	// Contexts is the share of the work for its first pool's kept contexts that leaves the site. It is the same for all flows of that pool.
-	Contexts float64
 }
 
 // Share is how much of a flow the pool's Instances get.

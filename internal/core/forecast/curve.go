@@ -14,6 +14,8 @@ const (
 	// modelError is the standard deviation of a forecast fall, as a share of it.
 	// The profiles, the lengths and the meter's scale are each a little wrong.
 	modelError = 0.015
+	// leavingError is the same when long contexts leave the site. It is fitted to drills, and not derived.
+	leavingError = 0.04
 	// lastingNoise is the share of the noise's variance that a hold does not average out, since traffic also drifts.
 	lastingNoise = 0.25
 )
@@ -56,13 +58,23 @@ func (f *Forecaster) Deepest(edited Allocation) *Curve {
 		c.Power[h], c.Noise[h] = f.Power(fewest, h), noiseKW*noiseKW
 		meansKW[h] = c.Power[h].Mean
 		c.Power[h].Variance = max(c.Power[h].Variance-c.Noise[h], 0)
-		c.Power[h] = c.Power[h].Plus(around(modelError * (f.Site.KW - meansKW[h])))
+		c.Power[h] = c.Power[h].Plus(around(f.fallError(edited.Moves) * (f.Site.KW - meansKW[h])))
 	}
 	f.Site.AddCooling(HorizonsS[:Settled], meansKW[:])
 	for h, kw := range meansKW {
 		c.Power[h].Mean = kw
 	}
 	return c
+}
+
+// fallError is modelError, or leavingError if some moves send a priced pool's work away.
+func (f *Forecaster) fallError(moves Moves) float64 {
+	for id, move := range moves {
+		if flow := f.Flows[id]; move.Away > 0 && flow != nil && f.Pools[flow.FirstPool].Priced {
+			return leavingError
+		}
+	}
+	return modelError
 }
 
 // At is power at any time ahead, noise included.

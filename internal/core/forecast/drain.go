@@ -178,6 +178,9 @@ func (f *Forecaster) remains(p *Pool, i *Instance, horizonS float64, r *remains)
 		r.wakeW, r.lingerW = wakeW, r.watts-idleW
 		return
 	}
+	if p.HasContexts {
+		horizonS -= float64(i.ReadingS)
+	}
 	r.busy, r.answers = f.work.outlast(horizonS)
 	if i.Foreign > 0 {
 		r.busy, r.answers = 1, r.answers+float64(i.Foreign)

@@ -107,10 +107,11 @@ type Pool struct {
 	// AsideS is how long their draw takes to forget where it was.
 	AsideS float64
 	// LongPrompts is how many prompts would have an instance to themselves if no work were moved, on average lately.
-	// It leaves out those of kept contexts, which LongContexts counts as they are.
+	// It leaves out those of long contexts that are likely to return, which LongContexts counts as they are.
 	LongPrompts, LongContexts float64
 	// LongWindowS is the length of a plain average that would be as sure as those two. They are taken as exact if it is 0.
 	LongWindowS float64
+	Contexts
 	// CanaryShare of its traffic goes to canaries, whose instances are among those others.
 	CanaryShare float64
 	// Nearby is Away for the sites of the same area, and has no contexts.
@@ -137,10 +138,8 @@ type Pool struct {
 type Away struct {
 	// LeasedShare of the work that may leave the area has room at other sites. They take TakenShare of what is sent to them.
 	LeasedShare, TakenShare float64
-	// The keepers draw ContextsW over idle for kept contexts. MovableContexts of all such work may leave, and GoneContexts lately has.
-	ContextsW, MovableContexts, GoneContexts float64
-	// KeptGuests is the load of the guests whose contexts are on keepers.
-	KeptGuests Load
+	// MovableContexts of the work for long contexts may leave, and GoneContexts lately has.
+	MovableContexts, GoneContexts float64
 }
 
 // Leaving is how much of the work that may leave does so, if routers are told to send a share of it.
@@ -166,6 +165,8 @@ type Instance struct {
 	ChangedAtS float64
 	// Slowdown is its step time over its profile's, or 0 until it has been busy.
 	Slowdown float32
+	// ReadingS is the prompt work that it has yet to do. Its answers hardly advance until then.
+	ReadingS float32
 	Hardware *Hardware
 }
 
@@ -189,6 +190,8 @@ type Flow struct {
 	FixedShare float64
 	// MovableShare of its work may leave the area, whether or not it does. InAreaShare may leave only the site. GuestShare comes from other sites.
 	MovableShare, InAreaShare, GuestShare float64
+	// ContextShare of its work that may leave the area is for long contexts that are likely to return.
+	ContextShare float64
 	// Arriving has its requests and prompts each second, and the tokens that its running answers make.
 	Arriving Load
 	// ExtraSequences counts, each second, the choices that its requests have beyond their first.
@@ -196,6 +199,8 @@ type Flow struct {
 	// PromptTokens counts whole prompts each second. HomeTokens of them are cached only because conversations
 	// return to their instances, and MissedTokens are prefilled only because some do not.
 	PromptTokens, HomeTokens, MissedTokens float64
+	// TiedTokens of the HomeTokens would stay cached in any cut.
+	TiedTokens float64
 	// PrefillVariance is its share of the variance of one second's prefill tokens, and RequestsVariance of one second's requests.
 	PrefillVariance, RequestsVariance float64
 	// Running is the distribution of the answers that it has, and Coming of those to come. They differ once a kind has changed its tier.

@@ -112,7 +112,7 @@ func (f *Forecaster) Power(a Allocation, h Horizon) Normal {
 		keptW := float64(len(p.Instances)-f.drains[id][h].count) * p.MeanW
 		asideW := p.asideW(f.drains[id][h].horizonS + actS)
 		changeW = changeW.Plus(f.PoolW(p, a, h)).Plus(asideW)
-		changeW.Mean += keptW - p.NowW - p.Workers.NowW + p.contextsW(a.Moves, f.drains[id][h].horizonS)
+		changeW.Mean += keptW - p.NowW - p.Workers.NowW
 	}
 	kw := changeW.Times(1.0 / 1000)
 	kw.Mean += f.Site.KW
@@ -128,29 +128,12 @@ func (p *Pool) asideW(aheadS float64) Normal {
 	return Normal{(1 - kept) * p.AsideW.Mean, (1 - kept*kept) * p.AsideW.Variance}
 }
 
-// contextsW is the change in what the keepers draw, as their contexts leave the site or return.
-func (p *Pool) contextsW(moves Moves, aheadS float64) float64 {
-	// A kept context's answer runs for about answerS. What is left says little of the whole once mostGone of it has gone.
-	const answerS, mostGone = 10.0, 0.9
-	if p.Away.MovableContexts == 0 {
-		return 0
-	}
-	leaving := 0.0
-	if at := slices.IndexFunc(p.Flows, func(f *Flow) bool { return f.FirstPool == p.ID }); at >= 0 && moves != nil {
-		leaving = moves[p.Flows[at].ID].Contexts
-	}
-	// A keeper draws nearly as much for one answer as for several, so the first contexts to leave save least.
-	// The share of power saved is taken as the square of the share that leaves, which errs low (journal/pricing-a-grant.md).
-	saved, toSave := p.Away.GoneContexts*p.Away.GoneContexts, leaving*leaving
-	wholeW := p.Away.ContextsW / (1 - min(saved, mostGone))
-	return wholeW * (saved - toSave) * (1 - numeric.Fade(max(aheadS, 0), answerS))
-}
-
-// unsteeredNoiseKW is NoiseKW where no instance is left to close, so that nothing makes up for the wander of those set aside.
+// unsteeredNoiseKW is NoiseKW where no instance is left to close, so that nothing makes up for the wander of those
+// that are set aside, or that tied turns wake.
 func (f *Forecaster) unsteeredNoiseKW(a Allocation) float64 {
 	var wanderW Normal
 	for _, p := range f.Pools {
-		wanderW.Variance += p.AsideW.Variance - p.asideW(f.SoonS+actS).Variance
+		wanderW.Variance += p.tiedVariance(a) + p.AsideW.Variance - p.asideW(f.SoonS+actS).Variance
 	}
 	return f.Power(a, Soon).Plus(wanderW.Times(1.0 / 1000)).Deviation()
 }
@@ -169,6 +152,9 @@ func (f *Forecaster) PoolW(p *Pool, a Allocation, h Horizon) Normal {
 		return watts
 	}
 	watts.Mean += p.arrivalsW(&awake, float64(min(busy, dr.count)), a, max(dr.horizonS, 0))
+	if h != Soon { // past errors correct that one
+		watts.Mean += p.tiedWakesW(&all, &awake, a, max(dr.horizonS, 0))
+	}
 	watts.Variance += past.factor() * p.noiseVariance(busy, a.Moves)
 	// Past errors come from workers' reports, which average away part of each burst. So they may add to that noise, but not take from it.
 	watts.Variance += max(1-past.factor(), 0) * math.Pow(p.workersBurstW(a.Moves), 2)
@@ -208,12 +194,16 @@ func (p *Pool) stalled(load Load) float64 {
 // Prompts come unevenly, each long one may wake an instance, and the instances that are not packed empty and fill.
 func (p *Pool) noiseVariance(busy int, moves Moves) float64 {
 	load := p.Present(moves)
-	burstW := p.Profile.PrefillS(math.Sqrt(p.prefillVariance(moves))) * p.BusyGain * max(p.promptW(1), 0)
-	burstW += p.workersBurstW(moves)
 	running := load.Running(&p.Profile, p.Profile.DecodeS(1))
-	loose := max(min(float64(busy), running)-p.InstancesFor(load, p.PackedS()), 0)
+	// Long contexts are read over seconds, on instances that are mostly awake anyway. What varies is how many are being read.
+	burstS, loose, stalled := math.Sqrt(load.PrefillS(&p.Profile)), min(float64(busy), running), 0.0
+	if !p.Priced {
+		burstS, stalled = p.Profile.PrefillS(math.Sqrt(p.prefillVariance(moves))), p.stalled(load)
+		loose = max(loose-p.InstancesFor(load, p.PackedS()), 0)
+	}
+	burstW := burstS*p.BusyGain*max(p.promptW(1), 0) + p.workersBurstW(moves)
 	turning := loose * min(numeric.Ratio(actS*load.Requests, running), 1) // those that do so before a plan can act
-	return burstW*burstW + (p.stalled(load)+turning)*p.WakeW()*p.WakeW()
+	return burstW*burstW + (stalled+turning)*p.WakeW()*p.WakeW()
 }
 
 // NoiseKW is the standard deviation of the facility's power while an allocation is steered to.
@@ -266,7 +256,7 @@ func (p *Pool) fewest(dr *drain, moves Moves) int {
 		left.WorkS += rehomed * numeric.Ratio(float64(max(p.Busy-n, 0)), float64(p.Busy))
 		return needed.Plus(left).Over(old.room) > 1 || kept.Over(old.room) > 1
 	})
-	return max(min(tooFew+1, len(p.Instances)), p.Pinned)
+	return max(min(p.withTied(tooFew+1, moves), len(p.Instances)), p.Pinned)
 }
 
 // Stuck counts a pool's first instances that will hardly empty by a cut's deadline, so that closing them gains no speed.

@@ -136,10 +136,10 @@ const (
 )
 
 // roomOf is an instance's room at tokenS a token. workRatio is its time for the pool's work over the typical profile's.
-func roomOf(profile *model.Profile, slowdown, workRatio, tokenS float64) Room {
+func roomOf(profile *model.Profile, slowdown, workRatio, tokenS, kvFill float64) Room {
 	return Room{
 		WorkS:    max(1-slowdown*profile.DecodeS(0)/tokenS, leastWorkS) / (slowdown * workRatio),
-		KVTokens: packedFill * float64(profile.KVTokens),
+		KVTokens: kvFill * float64(profile.KVTokens),
 		Running:  max(packedFill*float64(profile.MaxRunning), 1),
 	}
 }

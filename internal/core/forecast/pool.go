@@ -25,11 +25,13 @@ func (p *Pool) StallS() float64 { return stallShare * p.FirstS }
 func (p *Pool) QuickTokens() float64 { return numeric.Ratio(DeadlineS-actS, p.Profile.DecodeS(2)) }
 
 // RoomAt is a typical instance's room at a time a token.
-func (p *Pool) RoomAt(tokenS float64) Room { return roomOf(&p.Typical, p.Slowdown, 1, tokenS) }
+func (p *Pool) RoomAt(tokenS float64) Room {
+	return roomOf(&p.Typical, p.Slowdown, 1, tokenS, p.kvFill())
+}
 
 // RoomOf is one instance's.
 func (p *Pool) RoomOf(i *Instance, tokenS float64) Room {
-	return roomOf(&i.Hardware.Profile, p.SlowdownOf(i), i.Hardware.WorkRatio, tokenS)
+	return roomOf(&i.Hardware.Profile, p.SlowdownOf(i), i.Hardware.WorkRatio, tokenS, p.kvFill())
 }
 
 // SlowdownOf is an instance's step time over its profile's, or its pool's until it has been busy.
@@ -176,8 +178,11 @@ func (p *Pool) Burstiness() float64 {
 
 // rehomed is the prefill that conversations add when only so many instances stay awake, and their other homes close.
 func (p *Pool) rehomed(moves Moves, awake float64) (load Load) {
+	if p.Priced { // a context moves only if that costs less than staying
+		return load
+	}
 	for _, f := range p.Flows {
-		load.PrefillTokens += p.Share(f, moves) * f.HomeTokens
+		load.PrefillTokens += p.Share(f, moves) * (f.HomeTokens - f.TiedTokens)
 	}
 	return load.Times(numeric.Ratio(max(float64(p.Busy)-awake, 0), float64(p.Busy)))
 }

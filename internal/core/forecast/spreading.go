@@ -34,13 +34,18 @@ func (p *Pool) SpreadOver(count float64) Spreading {
 		promptTokens += share * f.PromptTokens
 		extraSequences += share * f.ExtraSequences
 	}
+	load.PrefillTokens += p.impatientTokens(load.PrefillTokens)
 	if count == 0 || load.Tokens < leastTokensPerS {
 		return Spreading{W: count * p.IdleGain * p.Profile.IdleW, StepS: p.Profile.DecodeS(1)}
 	}
 	// Two choices avoid only the answers that are old enough for routers to have heard of.
 	heardShare := 1 - numeric.Ratio(p.Coming(nil, staleS/p.Profile.DecodeS(1)).Tokens, p.SteadyLoad(nil).Tokens)
 	// A turn that is sent back has no choice, though it mostly finds the instance that its last turn has left.
-	const blindShare = 0.3
+	// An agent's instance has other agents too. Both shares are fitted to the sticky rival.
+	blindShare := 0.3
+	if p.Priced {
+		blindShare = 0.8
+	}
 	heardShare *= 1 - blindShare*numeric.Ratio(returningTokens, promptTokens)
 	together := 1 + numeric.Ratio(extraSequences, load.Requests) // a request's choices go to one instance
 	var s Spreading

@@ -12,7 +12,9 @@ func (p *Pool) SteadyFewest(moves Moves) float64 {
 // needsWithBursts adds to a load's needs the room for its long prompts, and for prompts that come together.
 func (p *Pool) needsWithBursts(load Load, moves Moves, tokenS float64) Room {
 	needed := load.Needs(&p.Typical, tokenS)
-	needed.WorkS += p.burstRoomS(load, moves)
+	if !p.Priced { // the answers of long prompts have seconds of slack, so no room is kept for stalls
+		needed.WorkS += p.burstRoomS(load, moves)
+	}
 	return needed
 }
 

@@ -59,12 +59,10 @@ func (h Held) Role(nowS float64, numbering uint64, slot Slot) Role {
 	if at < 0 || at >= len(h.Plan.Roles) {
 		return Open
 	}
-	role := h.Plan.Roles[at]
+	role := h.Plan.Roles[at].Current()
 	switch {
 	case !h.Unsteered(nowS) || role == Barred || role == Capped && !h.capsEnded(nowS):
 		return role
-	case role == Keeper || role == Spare:
-		return Keeper
 	case h.scheduledCap(nowS, slot):
 		return Capped
 	case h.Plan.Schedule == nil || h.Plan.Schedule.open(h.scheduleS(nowS), slot, h.Plan.Schedule.Groups[at], h.Lull):

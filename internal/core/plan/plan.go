@@ -52,11 +52,19 @@ const (
 	Quick              // takes requests that end soon
 	Solo               // the same, and one that would linger if it is empty
 	Heavy              // takes the few requests that are most work
-	Keeper             // takes long contexts that are likely to return, and stays open in a cut
-	Spare              // a keeper that also takes a request that is to run alone, if it is empty
-	Capped             // Closed, on a feed that has no power for it: takes overflow only when no other instance can
-	Batch              // takes only short requests that can wait, so it is sure to empty in a cut
+	keeper             // only a leader of release 0.7.0 gives these two, to the instances that it keeps open for long contexts
+	spare
+	Capped // Closed, on a feed that has no power for it: takes overflow only when no other instance can
+	Batch  // takes only short requests that can wait, so it is sure to empty in a cut
 )
+
+// Current is the role in this release's terms.
+func (r Role) Current() Role {
+	if r == keeper || r == spare {
+		return Open
+	}
+	return r
+}
 
 // Plan is the leader's decision for the next PeriodS. A published plan is never modified.
 type Plan struct {
@@ -133,13 +141,14 @@ type PoolPlan struct {
 	Unaided bool `cbor:",omitempty"`
 	// Overflow lists the instances to try when a request's own are full, those that will be busy longest first.
 	Overflow []Slot
-	// Keepers lists some of the instances of that role, first those where a new context would push out the least.
-	Keepers []Slot `cbor:",omitempty"`
 	// Caps are for the feeds' ceilings that have yet to start, and for instances that are Out under those in force.
 	Caps []ScheduledCap `cbor:",omitempty"`
 	// Revisions is nil unless some have weights.
 	Revisions *Revisions `cbor:",omitempty"`
 }
+
+// Steered reports whether the pool does more than spread its requests over the open instances.
+func (p *PoolPlan) Steered() bool { return p.Lanes != nil || p.Prices.Whole() }
 
 // Cut is the command in force. Its times count from the moment the plan was
 // made, so that no node needs a true clock.

@@ -20,6 +20,9 @@ type Prices struct {
 	Near, Far Fetch `cbor:",omitzero"`
 }
 
+// Whole reports whether the pool places every request by price. The receiver may be nil.
+func (p *Prices) Whole() bool { return p != nil && !p.ContextsOnly }
+
 // Fetch is what engines have lately got of contexts that were not in their KV memory. It is zero where there is no cache tier.
 type Fetch struct {
 	// Share of those tokens came from a tier, and each took TokenS, with its wait for a link.

@@ -13,7 +13,7 @@ import (
 )
 
 // Where a pool's revisions have weights, only the heaviest that has instances enough is steered. The others are its canaries.
-// Each keeps its weight's share of the pool open, in a cut too. Like keepers, they are set aside from the forecast, so no offer counts on them.
+// Each keeps its weight's share of the pool open, in a cut too. They are set aside from the forecast, so no offer counts on them.
 
 const (
 	// A weight is kept while its revision's share is within weightTolerance of it, or within weightDeviations by chance.
@@ -150,7 +150,7 @@ func (p *pool) takeCanaries(elapsedS float64) {
 	}
 }
 
-// setCanariesAside adds the wander of their draw to that of the keepers'.
+// setCanariesAside gives the forecast the wander of their draw.
 func (p *pool) setCanariesAside(nowS, elapsedS float64) {
 	if p.revisions == nil {
 		return

@@ -97,7 +97,7 @@ func (e *estimator) estimate(nowS float64, commanded bool) *forecast.Estimate {
 	}
 	for _, p := range e.pools {
 		p.describeWorkers(nowS, l.ElapsedS)
-		p.list(nowS, l.ElapsedS, commanded)
+		p.list(nowS, l.ElapsedS)
 		if l.Renewed && len(p.Instances) > 0 {
 			p.compareHardware()
 			p.paces.renew(&p.Pool)
@@ -162,18 +162,16 @@ func (e *estimator) quickTokens() []float32 {
 
 // gave records the roles of the plan that was made from the latest estimate. Instances that it had set aside keep theirs.
 func (e *estimator) gave(roles []plan.Role) plan.Loads {
-	rooms := plan.NewRooms(len(roles), false)
+	rooms := plan.NewRooms(len(roles), slices.ContainsFunc(e.pools, func(p *pool) bool { return p.HasContexts }))
 	for _, p := range e.pools {
 		steered := p.usable
 		for _, i := range p.all {
 			if len(steered) > 0 && steered[0] == i {
 				i.Role, steered = roles[i.Slot], steered[1:]
 			}
-			i.loan.spare = roles[i.Slot] == plan.Spare
-			if !i.loan.spare {
-				roles[i.Slot] = i.Role
-			}
-			rooms.Set(i.Slot, i.Load, &plan.Room{Tokens: i.roomTokens})
+			roles[i.Slot] = i.Role
+			room := p.roomOf(i)
+			rooms.Set(i.Slot, i.Load, &room)
 		}
 	}
 	return rooms.Loads

@@ -72,16 +72,15 @@ type instance struct {
 	silent, cordoned bool
 	// uncounted is how many of its accelerators count with another instance that has them too.
 	uncounted uint16
-	loan      loan
 	// sharing is set if another instance has any of its accelerators.
 	sharing bool
 	// suspect is set if it is up, but may hang.
 	suspect bool
 	// From its last report:
-	up, hung, mayShare                  bool
+	up, hung, mayShare, tied            bool
 	roomTokens                          plan.Rough
 	modelW, measuredW, reportedSlowdown float32
-	keptTokens, hotTokens               uint32
+	crowding, slackS                    float32
 	foreignPeak                         foreignPeak
 	forecast.Instance
 	// few holds its Answers if they fit, as most do, so that reading them waits for no other memory.

@@ -34,8 +34,8 @@ type flow struct {
 	kinds  lengths.Mixture
 	// heir is the flow that its last kind left for, or nil.
 	heir *flow
-	// backlogs has, for each bin of an answer's age, the square of its expected tokens to go.
-	backlogs [lengths.BinCount]float32
+	// backlogs has, for each bin of an answer's age, the square of its expected tokens to go, and toGo those tokens.
+	backlogs, toGo [lengths.BinCount]float32
 	// The next request to be sampled replaces the one at oldest. skipped have passed since the last.
 	oldest, skipped int
 	described       forecast.Flow
@@ -44,8 +44,8 @@ type flow struct {
 // rates are a flow's fading sums.
 type rates struct {
 	// Arrived has its requests and their prompts.
-	Arrived                                forecast.Load
-	PromptTokens, HomeTokens, MissedTokens float64
+	Arrived                                            forecast.Load
+	PromptTokens, HomeTokens, TiedTokens, MissedTokens float64
 	// Fixed of those requests may not leave their first pool.
 	Fixed float64
 	// Demand is what routers last reported of a flow that can wait.
@@ -79,6 +79,7 @@ func (f *flow) fade(keep, keepMade float64) {
 	f.ExtraSequences *= keep
 	f.PromptTokens *= keep
 	f.HomeTokens *= keep
+	f.TiedTokens *= keep
 	f.MissedTokens *= keep
 	f.MadeTokens *= keepMade
 	f.Listed *= keepMade
@@ -117,6 +118,7 @@ func (f *flow) takeFrom(other *flow, requests float64) {
 	f.ExtraSequences += share * other.ExtraSequences
 	f.PromptTokens += share * other.PromptTokens
 	f.HomeTokens += share * other.HomeTokens
+	f.TiedTokens += share * other.TiedTokens
 	f.MissedTokens += share * other.MissedTokens
 	other.fade(1-share, 1)
 	f.heir = nil
@@ -158,7 +160,7 @@ func (f *flow) renew(spanS float64) {
 	for bin := range f.backlogs {
 		tokens := lengths.Edge(bin)
 		toGo := numeric.Ratio(d.Running.Past(tokens), d.Running.Beyond(tokens))
-		f.backlogs[bin] = float32(1 + toGo*toGo)
+		f.backlogs[bin], f.toGo[bin] = float32(1+toGo*toGo), float32(toGo)
 		if f.ID.Brisk() { // a batch of them ends sooner than one answer that may be long
 			f.backlogs[bin] *= briskWeight
 		}
@@ -172,7 +174,7 @@ func (f *flow) describe(spanS, madeSpanS float64) *forecast.Flow {
 	d.FixedShare = numeric.Ratio(f.Fixed, f.Arrived.Requests)
 	d.ExtraSequences = perS * f.ExtraSequences
 	d.Arriving, d.PromptTokens = f.Arrived.Times(perS), perS*f.PromptTokens
-	d.HomeTokens, d.MissedTokens = perS*f.HomeTokens, perS*f.MissedTokens
+	d.HomeTokens, d.TiedTokens, d.MissedTokens = perS*f.HomeTokens, perS*f.TiedTokens, perS*f.MissedTokens
 	d.Arriving.Tokens = numeric.Ratio(max(f.MadeTokens, 0), madeSpanS)
 	d.Arriving.KVReads = d.Arriving.Tokens * numeric.Ratio(f.HeldTokens, f.Listed)
 	return d

@@ -118,8 +118,7 @@ func (p *Planner) Asked(nowS float64, from string, ask *lease.Ask) (lease.Grant,
 func (p *Planner) guestRoom(nowS float64) []float64 {
 	present, asked := make([]forecast.Load, len(p.pools)), make([]forecast.Load, len(p.pools))
 	for id := range p.pools {
-		plain := poolArrivals{Plain: p.peers.Arrivals[id].Plain} // kept contexts are outside the pool's instances, as are their keepers
-		present[id] = plain.sum(p.peers.SpanS, report.Guest, report.Neighbour)
+		present[id] = p.peers.Arrivals[id].sum(p.peers.SpanS, report.Guest, report.Neighbour)
 		for _, other := range p.peers.others {
 			asked[id].Add(&other.asked[id], 1)
 		}

@@ -15,14 +15,14 @@ type longPrompts struct {
 	contexts, prompts float64
 }
 
-// learnLongPrompts takes any instance's report. Keepers' prompts count too, since the next to come may find every keeper reading.
+// learnLongPrompts takes any instance's report.
 func (p *pool) learnLongPrompts(state *report.Instance) {
 	for at := range state.Started {
 		started, sumS := &state.Started[at], &p.long.restS
 		if started.Kept {
 			sumS = &p.long.keptS
 		}
-		*sumS += p.AloneS(float64(started.PromptTokens - min(started.CachedTokens, started.PromptTokens)))
+		*sumS += p.AloneS(float64(started.PromptTokens - lastingCachedTokens(started, state.StartedContexts.Of(at))))
 	}
 }
 

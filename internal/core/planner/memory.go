@@ -45,6 +45,9 @@ type poolMemory struct {
 	Own, Spread   paceCounts
 
 	LongPrompts, LongContexts float64
+	Contexts                  forecast.Contexts `cbor:",omitzero"`
+	Mix                       contextMix        `cbor:",omitzero"`
+	Tier                      tierRecord        `cbor:",omitzero"`
 }
 
 // Memory returns a copy of what the planner has learned.
@@ -62,6 +65,7 @@ func (p *Planner) Memory() Memory {
 	for _, pool := range p.pools {
 		memory.Pools = append(memory.Pools, poolMemory{
 			pool.gains, pool.MeanW, pool.Vacant, pool.paces.own, pool.paces.spread, pool.LongPrompts, pool.LongContexts,
+			pool.Contexts, pool.mix, pool.tier,
 		})
 		for _, i := range pool.all {
 			memory.Roles[i.Slot] = i.Role
@@ -78,6 +82,7 @@ func (p *Planner) Restore(receivedS float64, memory Memory) {
 	}
 	p.restoredAtS, p.past.watchedToS, p.contact.leaderlessS = &receivedS, &receivedS, memory.LeaderlessS
 	p.restoreHangs(receivedS, memory.Hung)
+	p.restoreTiers(&memory)
 	p.power.Restore(receivedS-memory.AtS, memory.Power)
 	for _, f := range p.feeds {
 		f.power.Restore(receivedS-memory.AtS, memory.FeedPower[f.identity()])
@@ -114,6 +119,7 @@ func (p *Planner) Restore(receivedS float64, memory Memory) {
 		pool.Vacant = was.Vacant
 		pool.LongPrompts, pool.LongContexts = was.LongPrompts, was.LongContexts
 		pool.long.prompts, pool.long.contexts = was.LongPrompts, was.LongContexts
+		pool.Contexts, pool.mix = was.Contexts, was.Mix
 		pool.paces.own = was.Own
 		pool.paces.spread = was.Spread
 		for _, i := range pool.all {
@@ -124,15 +130,27 @@ func (p *Planner) Restore(receivedS float64, memory Memory) {
 	}
 }
 
-// RestoreOld is Restore for a memory that no longer describes the traffic. It takes only what keeps a cut from being overstated.
+// RestoreOld is Restore for a memory that no longer describes the traffic. It takes only what keeps a cut from being overstated,
+// or a request from being late.
 func (p *Planner) RestoreOld(memory Memory) {
 	if memory.Format != MemoryFormat {
 		return
 	}
 	p.restoreHangs(0, memory.Hung) // a controller's clock starts with it
+	p.restoreTiers(&memory)
 	p.power.RestoreOld(memory.Power)
 	for _, f := range p.feeds {
 		f.power.RestoreOld(memory.FeedPower[f.identity()])
+	}
+}
+
+// restoreTiers takes each pool's record. A leader that did not know of a shared tier would have short prompts wait for its links.
+func (p *Planner) restoreTiers(memory *Memory) {
+	wasPools := memory.Classes.Pools()
+	for _, pool := range p.pools {
+		if was := slices.Index(wasPools, pool.name); was >= 0 && was < len(memory.Pools) {
+			pool.tier = memory.Pools[was].Tier
+		}
 	}
 }
 

@@ -31,23 +31,15 @@ func (p *pool) learn(i *instance, next *report.Instance, sinceS float64) {
 	p.overlap.learn(next)
 	p.learnLongPrompts(next)
 	for at := range next.Unread {
-		p.takeBackUnread(i, &next.Unread[at])
+		p.takeBackUnread(&next.Unread[at])
 	}
-	if p.keepers != nil {
-		p.keepers.learn(next)
-		i.followLoan(next)
-	}
-	if i.Role == plan.Keeper && !i.loan.taken { // its work is no part of the traffic that the other instances must carry
-		return
-	}
+	p.mix.learn(next)
+	p.tier.learn(next)
 	// A report may come late, and so may the tokens in it.
 	p.traffic.learnFlows(i.Answers, next, (sinceS+silentS)/i.Hardware.Profile.DecodeS(0))
 	for at := range next.Started {
 		started := &next.Started[at]
-		if started.Kept && p.keepers != nil && !p.keepers.capped { // it came before its keeper, and its like will not come again
-			continue
-		}
-		p.traffic.learnStart(started, next.StartedSequences.Of(at), &p.Pool, i.Role)
+		p.traffic.learnStart(started, next.StartedContexts.Of(at), next.StartedSequences.Of(at), &p.Pool, i.Role)
 		if !started.Moved {
 			p.paces.started(&p.Pool, started)
 		}
@@ -89,7 +81,7 @@ func (p *pool) observe(nowS, elapsedS float64, contact *contact, silentW func(*p
 			if i.Running() > 0 {
 				i.followSlowdown(elapsedS)
 				busy, slowdowns = busy+1, slowdowns+p.usualSlowdown(&i.Instance)
-			} else if i.Role == plan.Solo || i.Role == plan.Quick || i.loan.spare {
+			} else if i.Role == plan.Solo || i.Role == plan.Quick {
 				vacant++
 			}
 			switch {
@@ -191,32 +183,25 @@ func (p *pool) use(i *instance) {
 		return
 	}
 	p.usable = append(p.usable, i)
-	if p.keepers != nil && !p.revisions.isCanary(i) {
-		p.keepers.note(i)
-	}
 }
 
 // list gives the estimate the instances that are steered.
-func (p *pool) list(nowS, elapsedS float64, commanded bool) {
+func (p *pool) list(nowS, elapsedS float64) {
 	p.followLongPrompts(elapsedS)
+	p.followContexts(elapsedS)
 	p.followSearches(elapsedS)
 	p.AsideW, p.AsideS = forecast.Normal{}, 0
 	p.takeCanaries(elapsedS)
 	p.setCanariesAside(nowS, elapsedS)
-	var lent []*instance
-	if p.keepers != nil {
-		lent = p.takeKeepers(nowS, elapsedS, commanded)
-	}
 	p.Instances, p.Pinned, p.Busy, p.NowW, p.RecentW = p.Instances[:0], 0, 0, 0, 0
-	p.addInstances(nowS, p.usable)
+	p.addInstances(nowS)
 	p.shared = p.Pinned
 	p.rank()
 	p.pin()
-	p.addInstances(nowS, lent) // these are the last to wake
 }
 
-func (p *pool) addInstances(nowS float64, instances []*instance) {
-	for _, i := range instances {
+func (p *pool) addInstances(nowS float64) {
+	for _, i := range p.usable {
 		p.Instances = append(p.Instances, &i.Instance)
 		p.NowW += p.watts(nowS, i)
 		p.RecentW += p.recentW(i)

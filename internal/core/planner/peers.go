@@ -219,20 +219,12 @@ func (p *Planner) describeAway(pool *pool) {
 	if pool.Away.LeasedShare+pool.Nearby.LeasedShare < used-lostShare {
 		ps.surgesUntilS = p.latest.NowS + forecast.DeadlineS
 	}
-	if p.latest.NowS < ps.surgesUntilS {
+	if p.latest.NowS < ps.surgesUntilS || pool.welcomes() {
 		p.forecaster.Errors.DropPending()
 	}
-	if pool.keepers != nil && len(pool.all) > 0 {
+	if len(pool.all) > 0 {
 		kept := ps.Arrivals[pool.ID].Kept.shares(&pool.Profile)
 		pool.Away.MovableContexts, pool.Away.GoneContexts = kept[report.Movable]+kept[report.Left], kept[report.Left]
-		pool.Away.ContextsW = pool.contextsW()
-		onKeepers := poolArrivals{Kept: ps.Arrivals[pool.ID].Kept}
-		pool.Away.KeptGuests = onKeepers.sum(ps.SpanS, report.Guest, report.Neighbour)
-		contexts := ps.Arrivals[pool.ID].Contexts.shares(&pool.Profile)
-		pool.keepers.guestShare = contexts[report.Guest] + contexts[report.Neighbour]
-		pool.keepers.comingShare = kept[report.Guest] + kept[report.Neighbour]
-		plain := ps.Arrivals[pool.ID].Plain.shares(&pool.Profile)
-		pool.keepers.restGuestShare = plain[report.Guest] + plain[report.Neighbour]
 	}
 }
 

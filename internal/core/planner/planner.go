@@ -71,9 +71,7 @@ func New(settings Settings) *Planner {
 	p.initFeeds(settings.Feeds, settings.Site)
 	for _, pool := range p.pools {
 		pool.revisions = newRevisions(settings.Canaries[pool.name])
-		if settings.Prepare {
-			pool.keepers = &keepers{}
-		}
+		pool.prepares = settings.Prepare
 	}
 	p.allocator = allocate.New(allocate.Settings{
 		Prepare: settings.Prepare, Allowances: cmp.Or(settings.Allowances, settings.BetweenCuts.Allowances()),
@@ -136,9 +134,7 @@ func (p *Planner) Step(nowS float64, order *plan.Order) Decision {
 	for id, pool := range p.pools {
 		pool.workerGroup(choice.Moves, p.allocator.Saves(id)).open(cappedSides)
 		pool.long.movedShare = 1 - pool.LongPromptShare(choice.Moves)
-		if pool.keepers != nil {
-			choice.Pools[id].Keepers = pool.keepers.list()
-		}
+		pool.moves, next.SharedTier = choice.Moves, next.SharedTier || pool.tier.Shared
 		if pool.revisions != nil {
 			choice.Pools[id].Revisions = new(pool.revisions.Revisions)
 		}

@@ -27,8 +27,8 @@ type pool struct {
 	defaultClass fleet.ClassID
 	// all has every instance, and usable those that may take work, in the same order.
 	all, usable []*instance
-	// keepers is nil at a site that does not prepare.
-	keepers   *keepers
+	// prepares is Settings.Prepare.
+	prepares  bool
 	revisions *revisions
 	hardware  []*forecast.Hardware
 	// adapters has the LoRA adapters of each instance that has any.
@@ -44,7 +44,11 @@ type pool struct {
 	overlap   overlap
 	workers   workers
 	long      longPrompts
-	searches  searches
+	mix       contextMix
+	tier      tierRecord
+	// moves are the last plan's.
+	moves    forecast.Moves
+	searches searches
 
 	// shared counts the usable instances with work from outside Ebbgate.
 	shared int

@@ -184,7 +184,7 @@ func (p *Planner) describeFleet(choice *allocate.Choice, status *Status) {
 			}
 		}
 		described := status.describePool(pool.name, own)
-		described.Shared, described.Prepared = pool.shared, choice.Pools[pool.ID].Lanes != nil
+		described.Shared, described.Prepared = pool.shared, choice.Pools[pool.ID].Steered()
 		pool.searches.describe(&described)
 		status.Pools = append(status.Pools, described)
 		if len(pool.workers.all) > 0 {

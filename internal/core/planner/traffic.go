@@ -170,18 +170,21 @@ func (t *traffic) learnFlows(before []report.Answer, state *report.Instance, mos
 }
 
 // learnStart takes a new request, which began on an instance with that role.
-func (t *traffic) learnStart(started *report.Started, sequences int, p *forecast.Pool, role plan.Role) {
+func (t *traffic) learnStart(started *report.Started, context report.Context, sequences int, p *forecast.Pool, role plan.Role) {
 	f := t.flow(started.Flow)
 	if f == nil {
 		return
 	}
-	cached := min(started.CachedTokens, started.PromptTokens)
+	cached := lastingCachedTokens(started, context)
 	job := forecast.Sampled{Weight: 1, ExtraSequences: float32(sequences - 1), Job: plan.Job{
 		PromptTokens: float32(started.PromptTokens), PrefillTokens: float32(started.PromptTokens - cached), Answer: started.Answer,
 	}}
 	if started.Home {
 		job.Home = role
 		f.HomeTokens += float64(cached)
+		if context.Tied {
+			f.TiedTokens += float64(cached)
+		}
 	}
 	if started.NeverDowngrade {
 		f.Fixed++

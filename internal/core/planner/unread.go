@@ -10,7 +10,7 @@ import (
 )
 
 // takeBackUnread leaves the pool's rates as if a prompt had been only as long as what was read of it.
-func (p *pool) takeBackUnread(i *instance, unread *report.Unread) {
+func (p *pool) takeBackUnread(unread *report.Unread) {
 	started := &unread.Told
 	prefill := float32(started.PromptTokens - min(started.CachedTokens, started.PromptTokens))
 	told := forecast.Sampled{Weight: 1, Job: plan.Job{PromptTokens: float32(started.PromptTokens), PrefillTokens: prefill, Answer: started.Answer}}
@@ -24,7 +24,7 @@ func (p *pool) takeBackUnread(i *instance, unread *report.Unread) {
 		p.long.restS -= sparedS
 	}
 	f := p.traffic.flow(started.Flow)
-	if f == nil || i.Role == plan.Keeper && !i.loan.taken || started.Kept && p.keepers != nil && !p.keepers.capped {
+	if f == nil {
 		return
 	}
 	agoS := float64(unread.ToldMS) / 1000

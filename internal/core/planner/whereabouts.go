@@ -14,8 +14,8 @@ import (
 // arrivalsS is how long routers' arrivals are averaged over. It is also about how long a kept context's answer runs.
 const arrivalsS = 10.0
 
-// contextsS is the same for the share of contexts that are guests'. They are few, and stay for minutes.
-const contextsS = 60.0
+// tooLongS is the same for the prompts that are too long to be taken back, which are few.
+const tooLongS = 60.0
 
 // byWhereabouts has a fading sum of routers' arrivals for each report.Whereabouts.
 type byWhereabouts [report.WhereaboutsCount]forecast.Load
@@ -41,10 +41,16 @@ func (b *byWhereabouts) shares(profile *model.Profile) (shares [report.Whereabou
 	return shares
 }
 
+// movableS is the work that may leave the area, whether or not it has.
+func (b *byWhereabouts) movableS(profile *model.Profile) float64 {
+	return b[report.Movable].WorkS(profile) + b[report.Left].WorkS(profile)
+}
+
 // departures is the part of a flow's rates that concerns other sites.
 type departures struct {
-	// Seen is what routers expect of the flow's requests. Left and LeftPromptTokens are the part of Arrived and PromptTokens that has left.
-	Seen             byWhereabouts
+	// Seen is what routers expect of the flow's requests, and SeenKept of those with a long context that is likely to return.
+	// Left and LeftPromptTokens are the part of Arrived and PromptTokens that has left.
+	Seen, SeenKept   byWhereabouts
 	Left             forecast.Load
 	LeftPromptTokens float64
 	// AwayTokens are made at other sites, each second.
@@ -53,13 +59,14 @@ type departures struct {
 
 func (d *departures) fade(keep float64) {
 	d.Seen.fade(keep)
+	d.SeenKept.fade(keep)
 	d.Left, d.LeftPromptTokens = d.Left.Times(keep), keep*d.LeftPromptTokens
 }
 
-// poolArrivals has routers' arrivals for the classes that prefer one pool, as Plain if they are part of a flow and otherwise as Kept.
-// Contexts has all with a long context that is likely to return, whether or not there are keepers enough for them.
+// poolArrivals has routers' arrivals for the classes that prefer one pool. Kept are those with a long context that is likely
+// to return, and Plain the rest.
 type poolArrivals struct {
-	Plain, Kept, Contexts byWhereabouts
+	Plain, Kept byWhereabouts
 	// Unserved is report.Fleet's. It is no part of any flow.
 	Unserved byWhereabouts `cbor:",omitzero"`
 	// Of the work that may leave the area and is no such context, TooLongS has prompts that could not be taken back in time, and ShortS the rest.
@@ -69,11 +76,10 @@ type poolArrivals struct {
 }
 
 func (a *poolArrivals) fade(elapsedS float64) {
-	keep, keepRare := numeric.Fade(elapsedS, arrivalsS), numeric.Fade(elapsedS, contextsS)
+	keep, keepRare := numeric.Fade(elapsedS, arrivalsS), numeric.Fade(elapsedS, tooLongS)
 	a.Plain.fade(keep)
 	a.Kept.fade(keep)
 	a.Unserved.fade(keep)
-	a.Contexts.fade(keepRare)
 	a.TooLongS, a.ShortS = keepRare*a.TooLongS, keepRare*a.ShortS
 }
 
@@ -109,20 +115,19 @@ func (p *Planner) learnArrivals(a *report.Arrivals) {
 	p.peers.classWork.add(class, a, p.work(pool.name, load))
 	sums := &p.peers.Arrivals[pool.ID]
 	switch {
-	case a.Kept:
-		sums.Contexts[a.Where].Add(&load, 1)
-	case a.Where != report.Movable && a.Where != report.Left:
+	case a.Kept, a.Where != report.Movable && a.Where != report.Left:
 	case a.TooLong:
 		sums.TooLongS += p.work(pool.name, load)
 	default:
 		sums.ShortS += p.work(pool.name, load)
 	}
-	if a.Kept && pool.keepers != nil && !pool.keepers.capped { // as in pool.learn, it is no part of any flow
-		sums.Kept[a.Where].Add(&load, 1)
-		return
-	}
-	sums.Plain[a.Where].Add(&load, 1)
 	f := p.traffic.flow(a.Flow(class))
+	if a.Kept {
+		sums.Kept[a.Where].Add(&load, 1)
+		f.Departures.SeenKept[a.Where].Add(&load, 1)
+	} else {
+		sums.Plain[a.Where].Add(&load, 1)
+	}
 	f.Departures.Seen[a.Where].Add(&load, 1)
 	if a.Where != report.Left && a.Where != report.LeftInArea || a.Waits { // the Demand of a flow that can wait has what leaves too
 		return
@@ -151,6 +156,7 @@ func (f *flow) describeDepartures(profile *model.Profile, spanS, elapsedS float6
 	seenLeft := seen[report.Left] + seen[report.LeftInArea]
 	gone, here := numeric.Ratio(leftShare, seenLeft), numeric.Ratio(1-leftShare, 1-seenLeft)
 	d.MovableShare = min(gone*seen[report.Left]+here*seen[report.Movable], 1)
+	d.ContextShare = numeric.Ratio(sums.SeenKept.movableS(profile), sums.Seen.movableS(profile))
 	d.InAreaShare = min(gone*seen[report.LeftInArea]+here*seen[report.InArea], 1)
 	d.GuestShare = here * (seen[report.Guest] + seen[report.Neighbour])
 

@@ -61,10 +61,8 @@ type Instance struct {
 	Grown []estimate.Growth `cbor:"10,keyasint,omitempty"`
 	// KVTokens is the KV memory in use.
 	KVTokens uint32 `cbor:"11,keyasint,omitempty"`
-	// KeptTokens sums the long contexts that were used here lately and are likely to return, whether or not they still fit.
-	// HotTokens sums those that do, each weighed by its chance of being used soon.
-	KeptTokens uint32 `cbor:"20,keyasint,omitempty"`
-	HotTokens  uint32 `cbor:"21,keyasint,omitempty"`
+	// Numbers 20 and 21 were release 0.7.0's.
+
 	// ExtraRunning counts the entries of Running that are not their request's first.
 	ExtraRunning uint32 `cbor:"22,keyasint,omitempty"`
 	// StartedSequences and FinishedSequences go with the entries of Started and Finished.

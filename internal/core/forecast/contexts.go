@@ -1,0 +1,115 @@
+package forecast
+
+import (
+	"math"
+
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+// A turn is tied to its home if moving its context costs more than waking that instance. Tied turns land on instances as if at
+// random, whatever the plan says. Other work rides on the instances that they keep busy, and needs few of its own.
+// See journal/one-price-for-a-context.md.
+
+// Contexts describes a pool's long contexts that are likely to return. It is zero in a pool that places none by price.
+type Contexts struct {
+	// HasContexts is set while the pool has any. Priced is set while they are most of its work, and it then has no lanes.
+	HasContexts, Priced bool
+	Tied                Tied
+	// Near and Far are plan.Prices'.
+	Near, Far plan.Fetch
+	// WaitedTokens hit the cache each second only because their turns waited for room at their homes.
+	WaitedTokens float64
+}
+
+// Tied describes a pool's tied turns. It is zero where a cache tier lets every context move.
+type Tied struct {
+	// Exposure is -ln of the share of instances that run none. It was measured while the pool's answers held HeldTokens.
+	Exposure, HeldTokens float64
+	// WorkShare is their share of the pool's work.
+	WorkShare float64
+}
+
+// pricedFill is the share of KV memory that a packed instance's answers use when each context takes about a sixth of it.
+// Two thirds is held, and a tenth of that by prompts that are being loaded or read.
+const pricedFill = 0.6
+
+// kvFill is the share of its KV memory that a packed instance uses.
+func (p *Pool) kvFill() float64 {
+	if p.Priced {
+		return pricedFill
+	}
+	return packedFill
+}
+
+// HeldTokens is the KV memory that the pool's answers take with some moves, on so many busy instances.
+func (p *Pool) HeldTokens(moves Moves, busy float64) float64 {
+	load := p.SteadyLoad(moves)
+	return load.KVReads * min(load.TokenS(&p.Profile, busy), p.PerTokenS)
+}
+
+// share of the instances run a tied turn, while the pool's answers hold so many tokens.
+func (t *Tied) share(heldTokens float64) float64 {
+	return -math.Expm1(-t.Exposure * numeric.Ratio(heldTokens, t.HeldTokens))
+}
+
+// withTied is the fewest busy instances, if so many would have the room for all the work.
+func (p *Pool) withTied(roomy int, moves Moves) int {
+	if p.Tied.Exposure == 0 {
+		return roomy
+	}
+	all, busy := float64(len(p.Instances)), float64(max(p.Busy, roomy))
+	for range 3 { // packing slows the tied turns, so that more of them run at once
+		tiedShare := p.Tied.share(p.HeldTokens(moves, busy))
+		busy = max(tiedShare*all+(1-tiedShare)*(1-p.Tied.WorkShare)*float64(roomy), float64(roomy))
+	}
+	return int(math.Round(busy))
+}
+
+// tiedVariance is that of the power of the instances that only tied turns keep awake. The deepest cut cannot offset it.
+func (p *Pool) tiedVariance(a Allocation) float64 {
+	busy := float64(a.Busy[p.ID])
+	if p.Tied.Exposure == 0 || busy == 0 {
+		return 0
+	}
+	return (float64(a.Awake(p)) - busy) * p.Tied.share(p.HeldTokens(a.Moves, busy)) * p.WakeW() * p.WakeW()
+}
+
+// tiedWakesW is what tied turns add by a horizon, by waking instances beyond those of an allocation and those that have yet to empty.
+// all is what remains of the whole pool's present work by then, and open of the allocation's instances'.
+func (p *Pool) tiedWakesW(all, open *remains, a Allocation, horizonS float64) float64 {
+	if p.Tied.Exposure == 0 {
+		return 0
+	}
+	count, busy, draining := float64(a.Awake(p)), float64(a.Busy[p.ID]), all.busy-open.busy
+	tokenS := min(p.SteadyLoad(a.Moves).TokenS(&p.Profile, max(busy, all.busy)), p.PerTokenS)
+	share := p.Tied.share(p.Coming(a.Moves, horizonS/tokenS).KVReads * tokenS)
+	if a.Unsteered { // no plan opens the instances that they have woken, in place of others
+		return share * max(count-busy-draining, 0) * p.WakeW()
+	}
+	return max(all.busy+share*(count-all.busy)-busy-draining, 0) * p.WakeW()
+}
+
+// LooseFactor is the power of the pool's work in its deepest cut, over what that would be if every context could move.
+func (p *Pool) LooseFactor() float64 {
+	roomy := p.SteadyFewest(nil)
+	if p.Tied.Exposure == 0 || roomy < 1 {
+		return 1
+	}
+	load := p.SteadyLoad(nil)
+	watts := func(busy float64) float64 {
+		return busy*p.WakeW() + p.WorkW(load, busy, load.Running(&p.Profile, p.PackedS()))
+	}
+	return max(watts(float64(p.withTied(int(roomy), nil)))/watts(roomy), 1)
+}
+
+// impatientTokens is what other routers read again each second, because they do not wait for a home that has no room.
+// A home mostly lacks room because it is reading, so each such prompt causes more of them.
+func (p *Pool) impatientTokens(readTokens float64) float64 {
+	const mostCascade = 0.5
+	if !p.Priced {
+		return 0
+	}
+	waitedTokens := (1 - float64(p.Far.Share)) * p.WaitedTokens
+	return waitedTokens / (1 - min(numeric.Ratio(waitedTokens, readTokens), mostCascade))
+}
