@@ -311,12 +311,6 @@ func (a *Account) planAllows(proposal *Proposal, role plan.Role, version plan.Ve
 		role == plan.Solo && (len(a.tickets) == 0 || !proposal.Solo), proposal.Recovery:
 		return true
 	}
-	if proposal.Keep && (role == plan.Keeper || role == plan.Spare) {
-		return true
-	}
-	if role == plan.Spare && proposal.Solo {
-		return len(a.tickets) == 0
-	}
 	if proposal.Solo && len(a.tickets) > 0 && (role != plan.Closed || !a.quietFor(proposal)) {
 		return false
 	}
@@ -531,7 +525,6 @@ func (a *Account) ReportInto(nowS float64, state *report.Instance) {
 	state.Load = a.Load()
 	state.Foreign = a.foreign.requests
 	state.KVTokens = uint32(a.kvTokens) + uint32(a.foreign.kvTokens)
-	a.reportContexts(nowS, state)
 	a.reportOverlap(state)
 	a.reportPrices(nowS, state)
 	a.observer.measure(nowS, a.tickets)

@@ -212,19 +212,3 @@ func (a *Account) release(nowS float64, t *Ticket) {
 		a.prefixes.caches[t.rank].Release(nowS, t.reuse.context, int(t.sequences)*t.generated(), kvTokens-a.doubtedTokens(t.rank))
 	}
 }
-
-// reportContexts tells of those that are likely to return.
-func (a *Account) reportContexts(nowS float64, state *report.Instance) {
-	var keptTokens, hotTokens float64
-	for rank := range a.prefixes.caches {
-		kept, hot := a.prefixes.caches[rank].Kept(nowS, prefix.KeepS(&a.profile)/float64(a.profile.NamedRanks()))
-		keptTokens, hotTokens = keptTokens+kept, hotTokens+hot
-	}
-	for _, t := range a.tickets {
-		if t.reuse != nil && t.reuse.prompt.Kept {
-			keptTokens += float64(t.kvTokens())
-			hotTokens += float64(t.kvTokens())
-		}
-	}
-	state.KeptTokens, state.HotTokens = uint32(keptTokens), uint32(hotTokens)
-}

@@ -12,8 +12,7 @@ import (
 // A request first tries its home, the instance that was last sent the start of its prompt, if the prefill
 // that this saves is worth more than what going there costs.
 //
-// A long context that is likely to return is kept: with no home, it goes to one of the plan's
-// keepers. Those stay open through a cut, and no other traffic pushes contexts out of them.
+// That is the rule for short contexts, and for all once plans have stopped. price.go places the rest.
 
 const (
 	// A first turn looks like any lone request. A directory is told of a short one only
@@ -24,12 +23,8 @@ const (
 	// A short context's home is crowded above crowdedFactor times the mean load of the fullest lane,
 	// plus crowdedSlack, which one long prompt must not fill. A prefix that many share then spills.
 	crowdedFactor, crowdedSlack = 1.5, 128
-	// A kept context stays on a home with busyHomeLoad, though that is no keeper. Its pool has no time to spare for reading it again.
-	busyHomeLoad = plan.FullLoad / 4
 	// bytesPerToken is the routers' guess at the size of a token.
 	bytesPerToken = 4
-	// keeperWindow is how many of the plan's first keepers a new context draws from, since all routers have the same list.
-	keeperWindow = 3
 )
 
 // affinity is what a placer remembers of recent requests.
@@ -65,6 +60,8 @@ type context struct {
 	home *instance
 	// keep is set if it is long, and likely to be sent again.
 	keep bool
+	// lost is set once its home has said that it no longer has the context, and no tier is known that would.
+	lost bool
 	// waits is set once the search has ended, so that its home can be asked again shortly.
 	waits bool
 	// grouped is set if it goes by its opening, which openingShare of recent requests had.
@@ -110,6 +107,9 @@ func (s *Search) home(nowS float64, l *lanes, lane plan.Role) *instance {
 	// A second of prefill draws more than one of decoding.
 	profile := &home.spec.Profile
 	savedJ := (profile.PrefillW - profile.IdleW) * profile.PrefillSpanS(0, float64(s.savedTokens()))
+	if leaveJ, known := s.leaveJ(); known { // so it wakes its home just when the forecast takes it to be tied there
+		savedJ = leaveJ / awakeShare
+	}
 	if savedJ < max(profile.DecodeW(1)-profile.IdleW, 1)*s.homeCostS(nowS, l, lane) {
 		return nil
 	}
@@ -133,7 +133,7 @@ func (s *Search) formerHome(nowS float64) *instance {
 // while going elsewhere reads the whole context again, which takes the room of several other turns.
 func (s *Search) awaitsHome(refusal fleet.Refusal) bool {
 	full := refusal == fleet.RefusedPrefill || refusal == fleet.RefusedMemory || refusal == fleet.RefusedBatch
-	return full && s.request.WaitsForHome
+	return full && s.request.WaitsForHome && s.worthWaiting()
 }
 
 // homeCostS is how much longer instances would be busy, in a cut, if the request went home and not to its lane.
@@ -143,16 +143,12 @@ func (s *Search) homeCostS(nowS float64, l *lanes, lane plan.Role) float64 {
 	switch {
 	case role == plan.Out || role == plan.Barred || role == plan.Capped:
 		return math.Inf(1)
-	case role == plan.Keeper:
-		return 0
 	case !s.pool.long(s.request.Found.Tokens) && float64(load) > l.crowdedLoad(nowS, p, s.pool):
 		return math.Inf(1)
 	case s.request.Decoder != nil: // a worker that is woken is soon empty again
 		return 0
 	case role == plan.Open || role == plan.Heavy: // it stays open, so the prefill is saved in a cut too
 		return 0
-	case s.context.keep && len(l.byRole[plan.Keeper]) > 0 && load < busyHomeLoad:
-		return math.Inf(1) // it would pay again at each turn, and lose its home when a cut comes
 	case role == plan.Closed && (load == 0 || p.held.CommandID(nowS) != ""):
 		return home.spec.Profile.DecodeS(1) * float64(s.job.Answer.Tokens)
 	case l.terms == nil:
@@ -163,25 +159,6 @@ func (s *Search) homeCostS(nowS float64, l *lanes, lane plan.Role) float64 {
 		return 0
 	}
 	return l.terms.On(&price, role) - l.terms.On(&price, lane)
-}
-
-// newHome draws a keeper where a kept context would push out little. It returns nil for any other request.
-func (s *Search) newHome(nowS float64, l *lanes) *instance {
-	p := s.placer
-	if !s.context.keep || len(l.byRole[plan.Keeper]) == 0 {
-		return nil
-	}
-	var order []*instance
-	for _, slot := range l.plan.Pools[s.pool.name].Keepers {
-		if int(slot) < len(p.bySlot) && p.bySlot[slot] != nil {
-			order = append(order, p.bySlot[slot])
-		}
-	}
-	chosen := s.fromWindow(nowS, order, keeperWindow)
-	if chosen == nil {
-		return s.betterOfTwo(nowS, l.byRole[plan.Keeper])
-	}
-	return chosen
 }
 
 // crowdedLoad is the load above which a short context does better elsewhere. It goes by the lane that is fullest on average:

@@ -38,7 +38,7 @@ func TestATurnGoesHomeIfThePrefillSavedIsWorthIt(t *testing.T) {
 		role        plan.Role
 		short, long bool
 	}{
-		{plan.Open, true, true}, {plan.Keeper, true, true}, {plan.Out, false, false}, {plan.Barred, false, false},
+		{plan.Open, true, true}, {plan.Out, false, false}, {plan.Barred, false, false},
 		{plan.Closed, false, true},
 	} {
 		for tokens, want := range map[int]bool{1000: c.short, 130_000: c.long} {
@@ -72,31 +72,6 @@ func TestAPrefixThatManyShareSpillsFromACrowdedHome(t *testing.T) {
 	assert.InDelta(t, crowdedSlack, home, 10)
 }
 
-func TestLongContextsThatReturnGoToKeepers(t *testing.T) {
-	placer, current := cachingSite(plan.Quick)
-	keepers := []plan.Slot{20, 22, 24, 26, 28}
-	for _, slot := range keepers {
-		current.Roles[slot] = plan.Keeper
-	}
-	current.Pools[fleet.Large] = plan.PoolPlan{Keepers: keepers}
-	proposals, _ := exhaust(placer, turn(60_000), fleet.RefusedPrefill)
-	assert.Contains(t, keepers[:keeperWindow], proposals[0].Slot, "its home is about to close")
-	assert.True(t, proposals[0].Keep && !proposals[0].Home)
-	assert.Greater(t, len(proposals), 10, "it is not refused for the keepers' sake")
-
-	loads := make(plan.Loads, len(current.Roles))
-	loads[homeSlot] = busyHomeLoad
-	placer.SetLoads(nowS, loads)
-	placer.bySlot[homeSlot].heardAtS = 0
-	assert.True(t, first(t, placer, turn(60_000)).Home, "its home is busy")
-
-	lone := Request{Class: large, PromptTokens: 60_000}
-	for range 100 {
-		assert.NotContains(t, keepers, first(t, placer, lone).Slot)
-		assert.NotContains(t, keepers, first(t, placer, turn(1000)).Slot)
-	}
-}
-
 func TestATurnWaitsForAFullHomeWhileItHasTheTime(t *testing.T) {
 	for _, c := range []struct {
 		tokens         int
@@ -107,7 +82,7 @@ func TestATurnWaitsForAFullHomeWhileItHasTheTime(t *testing.T) {
 		{60_000, fleet.RefusedPrefill, false, false}, {60_000, fleet.RefusedClosed, true, false},
 		{60_000, fleet.RefusedDown, true, false}, {4000, fleet.RefusedPrefill, true, true},
 	} {
-		placer, _ := cachingSite(plan.Keeper)
+		placer, _ := cachingSite(plan.Quick)
 		request := turn(c.tokens)
 		request.WaitsForHome = c.hasTime
 		proposals, _ := exhaust(placer, request, c.refusal)
@@ -151,15 +126,6 @@ func TestALongContextReachesAHomeOutsideItsRoutersSubset(t *testing.T) {
 	}
 	assert.Equal(t, 300, homes[60_000])
 	assert.InDelta(t, 100, homes[1000], 30)
-}
-
-func TestASpareKeeperIsAHomeAndAVacancyButInNoLane(t *testing.T) {
-	placer, _ := cachingSite(plan.Spare)
-	l := placer.lanesOf(nowS, placer.poolNamed(fleet.Large))
-	assert.Len(t, l.byRole[plan.Solo], 1)
-	assert.Equal(t, l.byRole[plan.Solo], l.byRole[plan.Keeper])
-	assert.Empty(t, l.byRole[plan.Quick])
-	assert.True(t, first(t, placer, turn(60_000)).Home)
 }
 
 func TestAHomeIsNotCrowdedIfItsLaneIsAsFull(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 )
 
 // Beyond MaxGates a router uses a subset of the gates, and a turn's home is seldom in it. A long context is
-// worth a connection of its own, so it may go to any gate. That adds at most the keepers' gates to a router's.
+// worth a connection of its own, so it may go to any gate.
 
 // others indexes the whole of one roster.
 type others struct {

@@ -14,8 +14,7 @@ type lanes struct {
 	plan   *plan.Plan
 	untilS float64
 
-	// byRole lists the instances that take each lane's requests, by position in the pool. The Solo ones are also among the Quick,
-	// or among the keepers.
+	// byRole lists the instances that take each lane's requests, by position in the pool. The Solo ones are also among the Quick.
 	byRole [plan.Batch + 1][]int32
 	// canaries lists the open instances of each, which are in no lane.
 	canaries map[canaryID][]int32
@@ -28,6 +27,7 @@ type lanes struct {
 	awake     []int32
 	overflow  [][]*instance // built at first use, as are awake and emptiest
 	emptiest  []*instance
+	market    market
 	crowded   float64
 	anyCapped bool
 }
@@ -58,7 +58,7 @@ func (p *Placer) lanesOf(nowS float64, pool *pool) *lanes {
 	for at, slot := range pool.slots {
 		var role plan.Role
 		if int(slot) < len(planned) {
-			role = planned[slot]
+			role = planned[slot].Current()
 		} else {
 			role = p.unplannedRole(nowS, slot, l.terms != nil)
 		}
@@ -81,11 +81,7 @@ func (l *lanes) add(at int32, role plan.Role) {
 	if role == plan.Solo {
 		l.byRole[plan.Quick] = append(l.byRole[plan.Quick], at)
 	}
-	if role == plan.Spare {
-		l.byRole[plan.Solo] = append(l.byRole[plan.Solo], at)
-		role = plan.Keeper
-	}
-	if role >= plan.Open && role <= plan.Keeper || role == plan.Batch || role == plan.Closed && l.brief != nil {
+	if role >= plan.Open && role <= plan.Heavy || role == plan.Batch || role == plan.Closed && l.brief != nil {
 		l.byRole[role] = append(l.byRole[role], at)
 	}
 }
@@ -152,11 +148,6 @@ var preferences = [...][]plan.Role{
 	plan.Batch:  {plan.Batch, plan.Quick, plan.Open, plan.Heavy},
 }
 
-// role counts a spare keeper as any other. Only a request that tries to be alone can tell them apart.
 func (p *Placer) role(nowS float64, i *instance) plan.Role {
-	role := p.held.Role(nowS, p.roster.Numbering, i.slot)
-	if role == plan.Spare {
-		return plan.Keeper
-	}
-	return role
+	return p.held.Role(nowS, p.roster.Numbering, i.slot)
 }

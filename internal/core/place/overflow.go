@@ -102,7 +102,7 @@ func (p *Placer) byCost(nowS float64, pool *pool, listed []*instance) [][]*insta
 			all = append(all, priced{i, capped, i.rank - float32(load)})
 		case i.canary != 0:
 			all = append(all, priced{i, otherRevision, i.rank - float32(role)})
-		case role == plan.Open || role == plan.Heavy || role == plan.Keeper:
+		case role == plan.Open || role == plan.Heavy:
 			all = append(all, priced{i, staysOpen, i.rank})
 		case load > 0 && role == plan.Batch: // one long answer would keep it from emptying in a cut
 			all = append(all, priced{i, busy, i.rank})

@@ -102,9 +102,9 @@ type Candidate struct {
 type source uint8
 
 const (
-	fromHome source = iota
+	fromPrices source = iota
+	fromHome
 	fromCanary
-	fromNewHome
 	fromIdle
 	fromSolo
 	fromOpening
@@ -117,9 +117,9 @@ const (
 
 // sources is the order in which a pool is searched. The last three are drawn from until they have no more.
 var sources = slices.Concat(
+	slices.Repeat([]source{fromPrices}, pricedProposals),
 	[]source{fromHome},
 	slices.Repeat([]source{fromCanary}, canaryProposals),
-	slices.Repeat([]source{fromNewHome}, 4),
 	slices.Repeat([]source{fromIdle}, awakeProposals+emptyProposals),
 	[]source{fromSolo, fromSolo, fromOpening, fromOpening},
 	slices.Repeat([]source{fromOwnLane}, 6),
@@ -152,6 +152,7 @@ type Search struct {
 	job     plan.Job
 	blur    float64
 	context context
+	quotes  quotes
 
 	// pool is being searched. first is the class's first, and began the one that the search began in.
 	pool, first, began *pool
@@ -181,6 +182,9 @@ func (p *Placer) Begin(nowS float64, request Request) *Search {
 	s := &Search{placer: p, request: request, first: p.poolNamed(request.Class.Pools[0]), refusal: fleet.RefusedDown}
 	s.expect = p.kinds.Predict(request.Class.Name, &request.Traits, request.PromptTokens)
 	_, likelyTokens, _ := s.expect.Profile.PromptTokens(request.PromptTokens)
+	if read := &request.Found.Read; read.Density > 0 && 2*read.Tokens > request.PromptTokens {
+		likelyTokens = int(read.Density * float32(request.PromptTokens))
+	}
 	s.job = plan.Job{PromptTokens: float32(likelyTokens), PrefillTokens: float32(likelyTokens), Answer: s.expect.Profile.Means}
 	s.job.Brisk = report.FlowFor(0, s.expect.Profile.Tier, request.Traits.Waits).Brisk()
 	s.blur = plan.Blur(p.random.Float64())
@@ -243,9 +247,9 @@ func (s *Search) Next(nowS float64) (Candidate, bool) {
 			s.next++
 		}
 		if chosen != nil {
-			candidate := s.candidate(nowS, chosen, from >= fromOverflow || from == fromIdle || from == fromCanary)
+			candidate := s.candidate(nowS, chosen, from >= fromOverflow || from == fromPrices || from == fromIdle || from == fromCanary)
 			candidate.Solo = from == fromSolo || from == fromIdle
-			candidate.Home, candidate.Grouped = from == fromHome, from == fromOpening
+			candidate.Home, candidate.Grouped = from == fromHome || from == fromPrices && chosen == s.context.home, from == fromOpening
 			candidate.LastResort = from >= fromLastResort
 			candidate.Avoided = from == fromAvoided
 			candidate.Keep, candidate.Overloaded = s.context.keep, nowS < s.pool.overloadedUntilS
@@ -260,7 +264,7 @@ func (s *Search) Next(nowS float64) (Candidate, bool) {
 		other := pools[s.guestIn]
 		s.guestIn++
 		if other != s.began.name {
-			s.enter(s.placer.poolNamed(other), fromHome, position{})
+			s.enter(s.placer.poolNamed(other), fromPrices, position{})
 			return s.Next(nowS)
 		}
 	}
@@ -299,12 +303,18 @@ func (s *Search) candidate(nowS float64, chosen *instance, overflow bool) Candid
 	return Candidate{
 		Slot: chosen.slot, Member: chosen.member, Index: chosen.index, Overflow: overflow, Expect: s.expect, HasWorkers: s.pool.hasWorkersFor(chosen.spec),
 		InheritShare: s.pool.inheritShare(chosen.spec, &s.request), InheritRank: chosen.rank, Braced: nowS < s.pool.bracedUntilS,
-		Passage: s.passageTo(chosen),
+		Passage: s.describePassage(chosen, s.passageTo(chosen)),
 	}
 }
 
 func (s *Search) draw(nowS float64, from source) *instance {
 	p := s.placer
+	switch priced := s.priced(nowS); {
+	case from < fromOverflow && priced != (from == fromPrices): // a request goes by price or by its lane
+		return nil
+	case from == fromPrices:
+		return s.cheapest(nowS)
+	}
 	l := p.lanesOf(nowS, s.pool)
 	role, other, solo := l.choose(&s.job, s.blur)
 	switch from {
@@ -312,8 +322,6 @@ func (s *Search) draw(nowS float64, from source) *instance {
 		return s.home(nowS, l, role)
 	case fromCanary:
 		return s.ofCanary(nowS, l)
-	case fromNewHome:
-		return s.newHome(nowS, l)
 	case fromIdle:
 		return s.closedFor(nowS, l)
 	case fromSolo:
@@ -475,6 +483,7 @@ func (s *Search) Heard(nowS float64, candidate Candidate, refusal fleet.Refusal,
 	if candidate.Avoided && refusal == fleet.Admitted {
 		asked.gate.avoidUntilS = 0
 	}
+	s.hearOfLoss(&candidate, refusal)
 	switch {
 	case candidate.Home && s.awaitsHome(refusal):
 		s.context.waits, s.refusal = true, fleet.RefusedPrefill

@@ -27,8 +27,8 @@ type Room struct {
 
 	// LeftTokens is how many more tokens its running answers are expected to make, all together.
 	LeftTokens float64
-	// FreeTokens is the KV memory that no running request holds.
-	FreeTokens float64
+	// HeldShare of its KV memory is held by running requests.
+	HeldShare float64
 	// Crowding is the chance that a token which is pushed out of its cache would have been wanted again.
 	Crowding float64
 	// SlackS is the longest prefill that its running answers could wait for.
@@ -40,14 +40,14 @@ const (
 	loadColumn = iota
 	tokensColumn
 	leftColumn
-	freeColumn
+	heldColumn
 	crowdingColumn
 	slackColumn
 	columnCount
 )
 
-// Crowding and SlackS are counted in these units.
-const crowdingUnit, slackUnitS = 0.005, 0.01
+// HeldShare, Crowding and SlackS are counted in these units. Only the first is on a linear scale.
+const heldUnit, crowdingUnit, slackUnitS = 1.0 / 64, 0.005, 0.01
 
 // Rooms is a Loads whose number of slots is known. The zero value knows of no room.
 type Rooms struct {
@@ -82,7 +82,7 @@ func (r Rooms) Set(slot Slot, load Load, room *Room) {
 	set(tokensColumn, room.Tokens)
 	if r.Priced() {
 		set(leftColumn, RoughOf(room.LeftTokens))
-		set(freeColumn, RoughOf(room.FreeTokens))
+		set(heldColumn, Rough(math.Round(numeric.Clamp(room.HeldShare, 0, 1)/heldUnit)))
 		set(crowdingColumn, RoughOf(room.Crowding/crowdingUnit))
 		set(slackColumn, RoughOf(room.SlackS/slackUnitS))
 	}
@@ -94,7 +94,7 @@ func (r Rooms) Tokens(slot Slot) Rough { return r.cell(tokensColumn, slot) }
 // Of is one slot's Room.
 func (r Rooms) Of(slot Slot) Room {
 	return Room{
-		Tokens: r.Tokens(slot), LeftTokens: r.cell(leftColumn, slot).Count(), FreeTokens: r.cell(freeColumn, slot).Count(),
+		Tokens: r.Tokens(slot), LeftTokens: r.cell(leftColumn, slot).Count(), HeldShare: heldUnit * float64(r.cell(heldColumn, slot)),
 		Crowding: crowdingUnit * r.cell(crowdingColumn, slot).Count(), SlackS: slackUnitS * r.cell(slackColumn, slot).Count(),
 	}
 }

@@ -9,12 +9,12 @@ import (
 
 func TestARoomSurvivesItsTable(t *testing.T) {
 	const slots, slot = 7, 5
-	given := plan.Room{Tokens: plan.RoughOf(3000), LeftTokens: 410, FreeTokens: 250_000, Crowding: 0.3, SlackS: 9}
+	given := plan.Room{Tokens: plan.RoughOf(3000), LeftTokens: 410, HeldShare: 0.6, Crowding: 0.3, SlackS: 9}
 	table := plan.NewRooms(slots, true)
 	table.Set(slot, 40, &given)
 	got := table.Loads.Rooms(slots).Of(slot)
 	for name, ratio := range map[string]float64{
-		"tokens": got.Tokens.Count() / 3000, "left": got.LeftTokens / given.LeftTokens, "free": got.FreeTokens / given.FreeTokens,
+		"tokens": got.Tokens.Count() / 3000, "left": got.LeftTokens / given.LeftTokens, "held": got.HeldShare / given.HeldShare,
 		"crowding": got.Crowding / given.Crowding, "slack": got.SlackS / given.SlackS,
 	} {
 		if math.Abs(ratio-1) > 0.05 {

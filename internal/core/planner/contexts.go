@@ -97,9 +97,7 @@ func (p *pool) followContexts(elapsedS float64) {
 
 	tied := 0.0
 	for _, i := range p.usable {
-		if i.tied {
-			tied++
-		}
+		tied += boolShare(i.tied)
 	}
 	numeric.Approach(&p.Tied.Exposure, -math.Log1p(-tied/float64(len(p.usable)+1)), elapsedS, arrivalsS)
 	if p.Busy > 0 {
@@ -126,7 +124,7 @@ func (p *pool) roomOf(i *instance) plan.Room {
 			room.LeftTokens += float64(f.toGo[lengths.Bin(answer.Tokens())])
 		}
 	}
-	room.FreeTokens = float64(i.Hardware.Profile.KVTokens) - float64(i.KVTokens)
+	room.HeldShare = numeric.Ratio(float64(i.KVTokens), float64(i.Hardware.Profile.KVTokens))
 	room.Crowding, room.SlackS = float64(i.crowding), float64(i.slackS)
 	return room
 }

@@ -186,7 +186,7 @@ func (p *Planner) describePeers(nowS float64) {
 	if nowS-p.contact.beganS < forecast.DeadlineS && p.latest.Learned && p.idle() {
 		ps.surgesUntilS = nowS + forecast.DeadlineS
 	}
-	ps.classWork.fade(numeric.Fade(elapsedS, contextsS))
+	ps.classWork.fade(numeric.Fade(elapsedS, rareS))
 	keep := numeric.Fade(elapsedS, arrivalsS)
 	ps.SpanS, ps.leases = (ps.SpanS+elapsedS)*keep, ps.leases[:0]
 	for id, pool := range p.pools {

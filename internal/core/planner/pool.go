@@ -149,3 +149,10 @@ func (p *pool) recentW(i *instance) float64 {
 	busyShare := min(numeric.Ratio(watts-idleW, i.Hardware.AloneW-idleW), 1)
 	return watts * numeric.Between(p.gains.IdleGain, p.gains.BusyGain, busyShare)
 }
+
+func boolShare(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
+}

@@ -19,7 +19,7 @@ func arrive(t *traffic, random *rand.Rand, perS, forS float64) float64 {
 	pool := &forecast.Pool{Typical: profiles.Larkspur("large"), FirstS: 1}
 	for range int(forS / plan.PeriodS) {
 		for atS := random.ExpFloat64() / perS; atS < plan.PeriodS; atS += random.ExpFloat64() / perS {
-			t.learnStart(&report.Started{PromptTokens: 600}, 1, pool, plan.Open)
+			t.learnStart(&report.Started{PromptTokens: 600}, report.Context{}, 1, pool, plan.Open)
 		}
 		t.advance(plan.PeriodS, func() []float32 { return []float32{400} })
 	}

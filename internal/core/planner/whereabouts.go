@@ -14,8 +14,8 @@ import (
 // arrivalsS is how long routers' arrivals are averaged over. It is also about how long a kept context's answer runs.
 const arrivalsS = 10.0
 
-// tooLongS is the same for the prompts that are too long to be taken back, which are few.
-const tooLongS = 60.0
+// rareS is the same for requests that are few, such as those too long to be taken back.
+const rareS = 60.0
 
 // byWhereabouts has a fading sum of routers' arrivals for each report.Whereabouts.
 type byWhereabouts [report.WhereaboutsCount]forecast.Load
@@ -76,7 +76,7 @@ type poolArrivals struct {
 }
 
 func (a *poolArrivals) fade(elapsedS float64) {
-	keep, keepRare := numeric.Fade(elapsedS, arrivalsS), numeric.Fade(elapsedS, tooLongS)
+	keep, keepRare := numeric.Fade(elapsedS, arrivalsS), numeric.Fade(elapsedS, rareS)
 	a.Plain.fade(keep)
 	a.Kept.fade(keep)
 	a.Unserved.fade(keep)

@@ -297,29 +297,3 @@ func (c *Cache) Learn(nowS float64, match *Match, cachedTokens int) {
 		c.reachTokens += learnShare * learnShare * (c.kvTokens - c.reachTokens)
 	}
 }
-
-// Kept sums the idle contexts that are likely to return: all that were used within keepS, whether or not
-// they are still cached, and the cached ones again, each weighed by its chance of being used soon.
-func (c *Cache) Kept(nowS, keepS float64) (keptTokens, hotTokens float64) {
-	// That chance halves at about a quarter of the time for which a context is worth keeping.
-	halfS := keepS / 4
-	if nowS > c.keptAtS+keepS {
-		return 0, 0
-	}
-	depthTokens := 0
-	for _, context := range slices.Backward(c.idle) {
-		ageS := nowS - context.atS
-		if ageS > keepS {
-			break
-		}
-		depthTokens += context.ownTokens()
-		if !context.kept {
-			continue
-		}
-		keptTokens += float64(context.ownTokens())
-		if float64(depthTokens) < c.reachTokens {
-			hotTokens += float64(context.ownTokens()) * halfS / (halfS + ageS)
-		}
-	}
-	return keptTokens, hotTokens
-}

@@ -139,11 +139,6 @@ func TestTurnsAndSharedOpeningsTakeRoomOnce(t *testing.T) {
 		serve(&c, 1, text(2, 0, 30_000+100*turn), 30_000+100*turn)
 	}
 	assert.InDelta(t, 30_000, c.Match(2, text(1, 0, 31_000), 0, 0).SafeTokens, 500)
-	kept, hot := c.Kept(31, 120)
-	assert.InDelta(t, 62_000, kept, 500)
-	assert.InDelta(t, 31_000, hot, 500)
-	kept, _ = c.Kept(122, 120)
-	assert.Zero(t, kept)
 }
 
 func TestTurnsThatRanAtOncePushedOutWhatBothHeld(t *testing.T) {

@@ -13,7 +13,7 @@ const (
 	slackPauseS, slackShare = 0.15, 0.35
 	// It waits for the instance that caches it for only homeShare of that time, so that it can still be read afresh elsewhere.
 	// A short context earns too little for that. It may wait for all that its cached part earns, up to shortHomeShare of the fixed time.
-	homeShare, shortHomeShare = 0.23, 0.5
+	homeShare, shortHomeShare = 0.35, 0.5
 	// While a gate says that room is about to come, a request asks again each awaitedPauseS, for at most awaitedShare of its first token's time.
 	awaitedPauseS, awaitedShare = 0.08, 0.8
 )
