@@ -33,6 +33,7 @@ var (
 	seed        = flag.Uint64("seed", 1, "seed of the engines and the nodes")
 	cachesLostS = flag.Float64("caches-lost", 0, "when every cached context becomes useless, unseen")
 	verbose     = flag.Bool("v", false, "also print the cut over time, and each finding")
+	traceS      = flag.Float64("trace", 0, "print status beside the true power, in the site's own kW, for so many seconds on each side of the call")
 	profile     = flag.String("cpuprofile", "", "a file for Go's profiler")
 )
 
@@ -143,6 +144,8 @@ type witness struct {
 	turnS, busy    [2]mean
 	offerKW        mean
 	busyAtDeadline int
+	power          record.Power
+	tracedS        int
 }
 
 // phase is 0 in the second half of normal operation, 1 in the hold, and otherwise -1.
@@ -180,6 +183,7 @@ func (w *witness) Engine(e record.Engine) {
 }
 
 func (w *witness) Power(p record.Power) {
+	w.power = p
 	if at := phase(p.AtS); at >= 0 {
 		w.busy[at].add(float64(len(w.running)))
 	}
@@ -189,6 +193,11 @@ func (w *witness) Power(p record.Power) {
 }
 
 func (w *witness) Status(s record.Status) {
+	if *traceS > 0 && s.AtS >= *callS-*traceS && s.AtS < *callS+*traceS && int(s.AtS) > w.tracedS && s.AtS-w.power.AtS < 0.11 {
+		w.tracedS = int(s.AtS)
+		fmt.Printf("%.1f %s true %.0f status %.0f offer %.0f delivered %.0f deliverable %.0f busy %d\n",
+			s.AtS, s.State, w.power.TrueKW, s.PowerKW, s.AvailableKW, s.DeliveredKW, s.DeliverableKW, len(w.running))
+	}
 	if phase(s.AtS) == 0 {
 		w.offerKW.add(s.AvailableKW)
 	}

@@ -103,6 +103,16 @@ func (p *Pool) LooseFactor() float64 {
 	return max(watts(float64(p.withTied(int(roomy), nil)))/watts(roomy), 1)
 }
 
+// ReadingErrorW is the standard deviation of the estimate of the pool's power, for the seconds in which no meter has corrected it.
+// Gates know neither whether a long prompt has hit nor how far it has been read until its first token.
+func (p *Pool) ReadingErrorW() float64 {
+	const readingError = 0.04 // of the power of its prompts
+	if !p.Priced {
+		return 0
+	}
+	return readingError * p.Present(nil).PrefillS(&p.Profile) * p.BusyGain * p.promptW(1)
+}
+
 // impatientTokens is what other routers read again each second, because they do not wait for a home that has no room.
 // A home mostly lacks room because it is reading, so each such prompt causes more of them.
 func (p *Pool) impatientTokens(readTokens float64) float64 {

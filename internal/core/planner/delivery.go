@@ -239,7 +239,11 @@ func atMostKW(cut forecast.Normal) float64 {
 
 func (p *Planner) claimError(order *plan.Order) forecast.Normal {
 	errorKW := p.cutOf(order).ProvenErrorKW
-	return forecast.Normal{Variance: errorKW * errorKW}
+	variance := errorKW * errorKW
+	for _, pool := range p.pools {
+		variance += math.Pow(pool.ReadingErrorW()/1000, 2)
+	}
+	return forecast.Normal{Variance: variance}
 }
 
 // cutOf takes an order that has been put in the terms of the estimate.
