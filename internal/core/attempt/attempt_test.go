@@ -33,6 +33,7 @@ func (*site) Strained() bool               { return false }
 func (*site) GateStrained(reach.Gate) bool { return false }
 func (*site) OwnLagS() float64             { return 0 }
 func (*site) Lost(reach.Gate) bool         { return false }
+func (*site) Linked(reach.Gate) bool       { return true }
 func (*site) Refuses() bool                { return false }
 func (*site) DelayS() float64              { return 0 }
 func (s *site) AwakeS() float64            { return s.nowS }
@@ -198,13 +199,14 @@ func TestWhateverHappensARequestEndsAndIsNeverRefusedAfterWork(t *testing.T) {
 		for steps := 0; r.State != ended; steps++ {
 			require.Less(t, steps, 10_000, "seed %d", seed)
 			require.True(t, r.State != streaming || r.Accepted(), "seed %d", seed)
-			require.True(t, r.State != proposing && r.State != attaching || !r.Reserved(), "seed %d: a reservation was left open", seed)
+			require.True(t, r.State != attaching || len(r.open) == 0, "seed %d: a proposal was left open", seed)
+			require.True(t, r.State != proposing || len(r.unreplied()) > 0, "seed %d: it waits for no reply", seed)
 			worked = s.step(r, random) || worked
 			s.Reach.Tick()
 		}
 		seen[r.End.Outcome]++
 		require.False(t, worked && r.End.Refused(), "seed %d", seed)
-		require.False(t, r.Reserved(), "seed %d", seed)
+		require.Empty(t, r.open, "seed %d", seed)
 	}
 	for _, outcome := range []wire.Outcome{wire.Completed, wire.Overloaded, wire.Unavailable, wire.Rejected, wire.Interrupted} {
 		assert.Positive(t, seen[outcome], "outcome %d", outcome)

@@ -49,6 +49,7 @@ func (g *Generator) ask(ctx context.Context, arrival traffic.Arrival) record.Req
 		result.Router, result.Retries = routers[0], routers[1:]
 	}
 
+	result.Search = visited.searched()
 	slow, sampled := result.FirstS > slowStartShare*target.FirstTokenS(result.PromptTokens), result.Tokens > 0 && result.ID%sampleEvery == 0
 	if slow || sampled {
 		result.Hops = visited.hops(g.Clock, g.OriginS+result.SentS)
@@ -82,6 +83,7 @@ func (g *Generator) stream(ctx context.Context, apiKey string, arrival *traffic.
 		return err
 	}
 	request.Header = http.Header{
+		chat.HeaderSearch: {"1"},
 		"Authorization":   {"Bearer " + apiKey},
 		"Content-Type":    {"application/json"},
 		"Idempotency-Key": {fmt.Sprintf("%sdrill-%.3f-%d", chat.PrivateKeyPrefix, g.OriginS, result.ID)},

@@ -85,6 +85,10 @@ func (s *listSearch) Heard(_ float64, candidate place.Candidate, refusal fleet.R
 	}
 }
 
+// Also adds nothing: it asks one gate at a time.
+func (*listSearch) Also(float64) (place.Candidate, bool) { return place.Candidate{}, false }
+func (*listSearch) Unheard(float64, place.Candidate)     {}
+
 func (s *listSearch) Refusal() fleet.Refusal { return fleet.RefusedBatch }
 
 func newFloorPlacer(seed uint64, _, _ int) virtual.Placer {

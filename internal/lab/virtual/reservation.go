@@ -33,6 +33,8 @@ type reservation struct {
 	prefixTokens, relayed, shownTokens int
 	// restarts is set until the client has been told that reasoning starts again.
 	restarts, committed bool
+	// released is set once its router has closed its stream with no commit.
+	released bool
 	// held is set while its commit waits for a round, and the router that sent it is still there.
 	held bool
 	// endHeld is set while its last token must wait for the key table.
@@ -62,7 +64,7 @@ func (in *instance) propose(r *request, proposal *wire.Proposal) (*reservation, 
 		reply.Overdue = in.account.Overdue(now.S)
 		return nil, reply
 	}
-	reply.HandoverS = ticket.HandoverS()
+	reply.HandoverS, reply.Wakes = ticket.HandoverS(), ticket.Wakes()
 	res := reuse(&in.world.spareReservations)
 	*res = reservation{id: reply.Run, model: reply.Model, instance: in, request: r, account: in.account, reservedS: now.S}
 	res.state.Owner, res.salt = res, proposal.Passage.Salt

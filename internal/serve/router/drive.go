@@ -46,6 +46,10 @@ func (c *call) take(actions []action.Action) {
 		switch a := a.(type) {
 		case action.Close:
 			c.close(a)
+		case action.CloseProposal:
+			c.closeProposal(action.ProposalID(a))
+		case *action.Propose:
+			c.propose(a)
 		case action.Accept:
 			c.accept()
 		case *action.TellDirectory:
@@ -70,10 +74,6 @@ func (c *call) take(actions []action.Action) {
 
 func (c *call) close(stream action.Close) {
 	switch stream {
-	case action.CloseProposal:
-		closeStream(&c.reservation)
-	case action.CloseWorkerProposal:
-		closeStream(&c.workerReservation)
 	case action.CloseAttach:
 		closeStream(&c.attached)
 	case action.CloseForward:
@@ -95,6 +95,7 @@ func (c *call) accept() {
 	if c.client != nil {
 		c.charge.endWait()
 		c.client.accept()
+		c.tellSearch()
 		c.rt.heartbeats.start(c.client)
 	}
 }
@@ -106,8 +107,8 @@ func (c *call) await() event.Event {
 		return event.Entered{HasPlace: c.enter(a.Limit)}
 	case *action.Locate:
 		return c.locate(a)
-	case *action.Propose:
-		return c.propose(a)
+	case *action.AwaitReplies:
+		return c.awaitReplies(a.ForS)
 	case *action.Consult:
 		return event.Consulted{Result: c.rt.askTable(c.ctx, a.Op, a.WaitS)}
 	case *action.Attach:

@@ -3,7 +3,6 @@ package router
 import (
 	"context"
 	"errors"
-	"hash/crc32"
 	"syscall"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt/action"
@@ -52,33 +51,6 @@ func symptomOf(err error) reach.Symptom {
 		return reach.NoReply
 	}
 	return reach.LinkBroken
-}
-
-func (c *call) propose(a *action.Propose) event.Event {
-	var reply wire.Reply
-	var err error
-	a.Proposal.BodyBytes, a.Proposal.FirmBytes = c.gateBytes()
-	a.Proposal.Unstreamed = a.Proposal.Workers && !c.request.Stream
-	if c.Keyed() && c.apiKey.IsTenant() {
-		_, alias, _ := c.apiKey.Entry()
-		a.Proposal.Gateway = crc32.ChecksumIEEE([]byte(alias)) | 1
-	}
-	stream := &c.reservation
-	if a.Proposal.Prefill {
-		stream = &c.workerReservation
-		a.Proposal.BodyBytes = len(c.request.Body) + len(c.text)
-		a.Proposal.FirmBytes = a.Proposal.BodyBytes
-	}
-	*stream, err = c.rt.ask(c.ctx, a.Gate, a.Wait, &a.Proposal, &reply)
-	if err != nil {
-		if c.ctx.Err() == nil {
-			c.rt.metrics.unanswered.Inc()
-			c.rt.Log.Debug("a proposal got no reply", "error", err)
-		}
-		return event.Unanswered{Symptom: symptomOf(err)}
-	}
-	c.rt.metrics.proposals.Inc()
-	return event.Replied{Reply: reply}
 }
 
 func (c *call) attach(a *action.Attach) event.Event {
