@@ -34,8 +34,8 @@ func pricedSite(prices plan.Prices, busy map[plan.Slot]plan.Room) (*Placer, *pla
 	return placer, current
 }
 
-// readTurn is a turn whose earlier ones an engine has read.
-func readTurn() Request {
+// knownTurn is a turn whose earlier ones an engine has read.
+func knownTurn() Request {
 	request := turn(contextTokens)
 	request.Found.Read = prefix.Read{Tokens: request.Found.Tokens, Density: 1, Pool: fleet.Large}
 	request.WaitsForHome = true
@@ -52,15 +52,15 @@ func firstOf(placer *Placer, atS float64, request Request) (*Search, Candidate) 
 func TestATurnWakesItsHomeInACutUnlessATierCanMoveItsContext(t *testing.T) {
 	busy := map[plan.Slot]plan.Room{20: busyRoom}
 	placer, _ := pricedSite(plan.Prices{}, busy)
-	_, candidate := firstOf(placer, nowS, readTurn())
+	_, candidate := firstOf(placer, nowS, knownTurn())
 	assert.True(t, candidate.Slot == homeSlot && candidate.Home && candidate.Overflow && candidate.Passage.Tied, "%+v", candidate)
 
 	placer, _ = pricedSite(plan.Prices{Near: sharedTier, Far: sharedTier}, busy)
-	_, candidate = firstOf(placer, nowS, readTurn())
+	_, candidate = firstOf(placer, nowS, knownTurn())
 	assert.True(t, candidate.Slot == 20 && !candidate.Home && !candidate.Passage.Tied, "%+v", candidate)
 
 	placer, _ = pricedSite(plan.Prices{Near: sharedTier, Far: sharedTier}, busy)
-	unread := readTurn()
+	unread := knownTurn()
 	unread.Found.Read.Tokens = 0
 	_, candidate = firstOf(placer, nowS, unread)
 	assert.Equal(t, homeSlot, candidate.Slot, "no tier has what its home is still reading")
@@ -78,7 +78,7 @@ func TestAPoolWithLanesPricesOnlyItsLongContextsAndKeepsThemOffPackedLanes(t *te
 	placer, current := pricedSite(plan.Prices{ContextsOnly: true}, map[plan.Slot]plan.Room{20: busyRoom, 22: busyRoom})
 	current.Roles[22] = plan.Open
 	current.Pools[fleet.Large] = plan.PoolPlan{Prices: current.Pools[fleet.Large].Prices, Lanes: &plan.Lanes{RoomS: 1}}
-	homeless := readTurn()
+	homeless := knownTurn()
 	homeless.Found = prefix.Found{}
 	_, candidate := firstOf(placer, nowS, homeless)
 	assert.True(t, candidate.Keep && candidate.Slot == 20, "%+v", candidate)
@@ -89,7 +89,7 @@ func TestAPoolWithLanesPricesOnlyItsLongContextsAndKeepsThemOffPackedLanes(t *te
 func TestATurnWaitsForItsHomeOnlyIfItWouldBeReadAgainElsewhere(t *testing.T) {
 	for fetch, waits := range map[plan.Fetch]bool{{}: true, sharedTier: false} {
 		placer, _ := pricedSite(plan.Prices{Near: fetch, Far: fetch}, map[plan.Slot]plan.Room{homeSlot: busyRoom, 20: busyRoom})
-		proposals, _ := exhaust(placer, readTurn(), fleet.RefusedPrefill)
+		proposals, _ := exhaust(placer, knownTurn(), fleet.RefusedPrefill)
 		assert.True(t, proposals[0].Home)
 		assert.Equal(t, waits, len(proposals) == 1, "%+v", fetch)
 		if !waits {
@@ -102,7 +102,7 @@ func TestWithNoPlansATurnWakesItsHomeOnlyIfItIsTied(t *testing.T) {
 	for fetch, tied := range map[plan.Fetch]bool{{}: true, sharedTier: false} {
 		placer, current := pricedSite(plan.Prices{Near: fetch, Far: fetch}, nil)
 		current.Schedule = &plan.Schedule{Groups: make([]uint8, len(current.Roles)), Stages: []plan.Stage{{CommandID: "cut", Open: []float32{0}}}}
-		search, candidate := firstOf(placer, nowS+2*plan.StaleS, readTurn())
+		search, candidate := firstOf(placer, nowS+2*plan.StaleS, knownTurn())
 		assert.False(t, search.priced(nowS+2*plan.StaleS))
 		assert.Equal(t, tied, candidate.Home, "%+v", fetch)
 	}
