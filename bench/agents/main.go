@@ -226,8 +226,9 @@ func (w *witness) describe(r *score.Report, scale float64) string {
 		w.busy[0].value()/scale, float64(w.busyAtDeadline)/scale, w.busy[1].value()/scale,
 		100*r.Cache.Before.LongHitShare, 100*r.Cache.During.LongHitShare, w.turnS[0].value(), w.turnS[1].value(),
 		1000*before.PerTokenS.P50, 1000*before.LongPerTokenS.P50, 1000*before.PerTokenS.P99, r.Requests.Late, r.Requests.Refused)
+	parts := []string{text}
 	for fromS := 0.0; *verbose && fromS < *holdS; fromS += 5 {
-		text += fmt.Sprintf(" %.0f", cutKW(fromS, fromS+5))
+		parts = append(parts, fmt.Sprintf("%.0f", cutKW(fromS, fromS+5)))
 	}
-	return text
+	return strings.Join(parts, " ")
 }
