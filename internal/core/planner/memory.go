@@ -10,6 +10,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/forecast"
 	"github.com/ebbgate/ebbgate/internal/core/metering"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/rest"
 )
 
 // MemoryFormat is the version of Memory. It is only a cache, so one of any other version is dropped.
@@ -48,6 +49,7 @@ type poolMemory struct {
 	Contexts                  forecast.Contexts `cbor:",omitzero"`
 	Mix                       contextMix        `cbor:",omitzero"`
 	Tier                      tierRecord        `cbor:",omitzero"`
+	Reserve                   rest.Reserve
 }
 
 // Memory returns a copy of what the planner has learned.
@@ -65,7 +67,7 @@ func (p *Planner) Memory() Memory {
 	for _, pool := range p.pools {
 		memory.Pools = append(memory.Pools, poolMemory{
 			pool.gains, pool.MeanW, pool.Vacant, pool.paces.own, pool.paces.spread, pool.LongPrompts, pool.LongContexts,
-			pool.Contexts, pool.mix, pool.tier,
+			pool.Contexts, pool.mix, pool.tier, pool.reserve,
 		})
 		for _, i := range pool.all {
 			memory.Roles[i.Slot] = i.Role
@@ -116,7 +118,7 @@ func (p *Planner) Restore(receivedS float64, memory Memory) {
 		was := &memory.Pools[wasID]
 		pool.gains = was.Gains
 		pool.MeanW = was.MeanW
-		pool.Vacant = was.Vacant
+		pool.Vacant, pool.reserve = was.Vacant, was.Reserve
 		pool.LongPrompts, pool.LongContexts = was.LongPrompts, was.LongContexts
 		pool.long.prompts, pool.long.contexts = was.LongPrompts, was.LongContexts
 		pool.Contexts, pool.mix = was.Contexts, was.Mix

@@ -11,6 +11,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/metering"
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/rest"
 )
 
 const (
@@ -46,8 +47,11 @@ type pool struct {
 	long      longPrompts
 	mix       contextMix
 	tier      tierRecord
+	reserve   rest.Reserve
 	// moves are the last plan's.
-	moves    forecast.Moves
+	moves forecast.Moves
+	// hostW is the site's power for each accelerator's host.
+	hostW    float64
 	searches searches
 
 	// shared counts the usable instances with work from outside Ebbgate.
