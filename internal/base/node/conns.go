@@ -54,6 +54,13 @@ type conn struct {
 	unread atomic.Bool
 	// encrypted is set if the connection carries TLS. Header lines are then counted by decrypted.
 	encrypted bool
+	// queuedFor is how long it waited to begin its handshake, which ended at securedAt.
+	queuedFor time.Duration
+	securedAt time.Time
+	// uploadingBytes is the sum of its requests' timedBody.owedBytes.
+	uploadingBytes atomic.Int64
+	// reused is set once a request has ended on it.
+	reused atomic.Bool
 	// requests counts those that are being served.
 	requests atomic.Int32
 	// headerLines counts the lines of an HTTP/1 request whose headers are still arriving. parsed is set once they are whole.
@@ -165,17 +172,14 @@ func (n *Node) noteRequests(next http.Handler) http.Handler {
 		c.multiplexed.Store(r.ProtoMajor > 1)
 		c.requests.Add(1)
 		defer c.requests.Add(-1)
+		defer c.reused.Store(true)
 		bytes := handlerBytes + HeaderBytes(r.Header) + 2*len(r.RequestURI)
 		if r.URL.Path == "/metrics" || strings.HasPrefix(r.URL.Path, "/engines/") {
 			bytes += metricsBytes
 		}
-		var visit *lobby.Visit
-		if r.ProtoMajor > 1 {
-			var ctx context.Context
-			visit, ctx = c.guest.Visit(r.Context(), bytes)
-			defer visit.End()
-			r = r.WithContext(ctx)
-		}
+		visit, ctx := c.guest.Visit(r.Context(), bytes)
+		defer visit.End()
+		r = r.WithContext(ctx) // a copy, which may be changed: net/http looks at the type of the original's body
 		if r.URL.Path != "/metrics" && n.Config == nil {
 			lobby.Vouch(r.Context())
 		}
@@ -193,8 +197,7 @@ func connContext(ctx context.Context, served net.Conn) context.Context {
 	if wrapped, ok := served.(*decrypted); ok {
 		served = wrapped.Conn
 	}
-	ctx = context.WithValue(ctx, connKey{}, served)
-	return connOf(ctx).guest.Context(ctx)
+	return context.WithValue(ctx, connKey{}, served)
 }
 
 // connOf returns the connection of a request that a Node serves.

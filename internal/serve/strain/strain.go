@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/ebbgate/ebbgate/internal/base/clock"
+	"github.com/ebbgate/ebbgate/internal/base/node"
 )
 
 // A node is strained once its mean lag passes calmLagS, and refuses all new work at fullLagS.
@@ -36,6 +37,8 @@ type state struct {
 	lagS, awakeS, atS float64
 	// longLagS is their mean over five times as long.
 	longLagS float64
+	// lastingLagS is lagS, less what the process's own surges have added. That part is gone as soon as the load falls.
+	lastingLagS float64
 }
 
 // Monitor measures a process's lag: how long data that has arrived waits to be
@@ -47,6 +50,8 @@ type Monitor struct {
 	state   atomic.Pointer[state]
 	queued  atomic.Bool
 	closely closeWatch
+	// threadsFull is kept only by a monitor that watches for surges.
+	threadsFull atomic.Bool
 }
 
 // New returns a monitor that its caller gives samples to, at least ten a second.
@@ -70,9 +75,13 @@ func Watch(clk clock.Clock, metrics prometheus.Registerer) (m *Monitor, stop fun
 		Name: "ebbgate_lag_seconds", Help: "How long data that has arrived waits for this process's CPU: the mean of about a second.",
 	}, m.LagS)
 	go func() {
+		var meter cpuMeter
 		for lateS := range rings {
 			lagS := lateS / m.stretch
 			m.Observe(lagS)
+			if m.closely.wanted.Load() {
+				m.ObserveCores(meter.cores(clk.NowS()/clk.Scale(), node.CPUUsed().Seconds()))
+			}
 			if lagS > calmLagS {
 				go m.watchClosely(ctx, lagS)
 			}
@@ -85,9 +94,13 @@ func Watch(clk clock.Clock, metrics prometheus.Registerer) (m *Monitor, stop fun
 func (m *Monitor) Observe(lagS float64) {
 	last, nowS := m.state.Load(), m.clock.NowS()
 	lagS = min(max(lagS, 0), longestLagS)
+	lastingS := lagS
+	if m.surging() && m.threadsFull.Load() {
+		lastingS = min(lagS, calmLagS)
+	}
 	m.state.Store(&state{
 		lagS: last.lagS + newestShare*(lagS-last.lagS), longLagS: last.longLagS + newestShare/5*(lagS-last.longLagS),
-		awakeS: m.awakeAt(last, nowS), atS: nowS,
+		lastingLagS: last.lastingLagS + newestShare*(lastingS-last.lastingLagS), awakeS: m.awakeAt(last, nowS), atS: nowS,
 	})
 }
 
