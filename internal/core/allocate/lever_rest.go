@@ -63,8 +63,12 @@ func (a *Allocator) RestNeed(p *forecast.Pool) rest.Need {
 	// With every peer lost, guests go and work that can wait does. Flexible work must fit in its first pool, and where it is now.
 	homebound := d.each(func(l *lever) float64 { return boolUse(l.fine || l.inEveryCut) })
 	degraded := d.greater(homebound, d.only(a.chosen.uses, degrades))
+	own := max(p.SteadyFewest(d.pull(homebound).Moves), p.SteadyFewest(d.pull(degraded).Moves))
+	if p.Priced { // Idle contexts that no tier holds need their instances too. Reading them all again would take more than those that remain.
+		own += p.Tied.WorkShare * max(float64(len(p.Instances)+p.Rest.Out)-own, 0)
+	}
 	return rest.Need{
-		Own:   max(p.SteadyFewest(d.pull(homebound).Moves), p.SteadyFewest(d.pull(degraded).Moves)) + float64(p.Pinned),
+		Own:   own + float64(p.Pinned),
 		Here:  p.SteadyFewest(a.chosen.Moves) + float64(p.Pinned),
 		Cut:   p.SteadyFewest(a.inDeepestCut().Moves) + float64(p.Pinned),
 		Paced: briefShare * float64(a.Lanes[p.ID].Least),

@@ -15,7 +15,8 @@ type Draw struct {
 	// SilentLessW and SilentMoreW are how much less or more silent instances could draw than is assumed for them.
 	SilentLessW, SilentMoreW float64
 	// RestingW is the part of SilentLessW that belongs to machines which have been ordered off, with their hosts.
-	RestingW float64
+	// OffW is the part of that for those which have been off for long enough for a meter to show it.
+	RestingW, OffW float64
 	// SilentVariance is that of their draw, in watts, as they empty and fill unseen.
 	SilentVariance float64
 	// HungW is what hung engines with no sensor are assumed to draw above idle.
@@ -42,6 +43,7 @@ func (d *Draw) Add(other Draw) {
 	d.SilentMoreW += other.SilentMoreW
 	d.SilentVariance += other.SilentVariance
 	d.RestingW += other.RestingW
+	d.OffW += other.OffW
 	d.HungW += other.HungW
 	d.AbsentW += other.AbsentW
 	d.StrandedW += other.StrandedW
@@ -55,7 +57,7 @@ func (d Draw) Times(share float64) Draw {
 		*count = int(math.Round(share * float64(*count)))
 	}
 	for _, watts := range []*float64{
-		&d.RestingW,
+		&d.RestingW, &d.OffW,
 		&d.AcceleratorW, &d.RecentW, &d.IdleW, &d.SilentLessW, &d.SilentMoreW, &d.SilentVariance, &d.HungW, &d.AbsentW, &d.StrandedW, &d.ReturnedW,
 	} {
 		*watts *= share

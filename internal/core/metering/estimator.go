@@ -46,6 +46,7 @@ type learned struct {
 	SettlingForS float64
 	// SilentKW is what the meter shows silent machines to draw beyond what is assumed for them. It stays within their leeway.
 	SilentKW float64
+	Rested   rested
 	Floor    floor
 	Fleet    fleet
 	Meter    meter
@@ -113,6 +114,7 @@ func (e *Estimator) Advance(nowS, elapsedS float64, now Draw, past []Sample, hel
 	before := e.draw
 	e.nowS, e.draw, e.heldBack = nowS, now, heldBack
 	leftKW := e.followLeavers(elapsedS)
+	silentBefore := e.followRests(before.silent())
 	if before.Accelerators == 0 { // a new leader gives the meter a moment to be heard, and has no earlier work to lag behind
 		e.Meter.Last.AtS = max(e.Meter.Last.AtS, nowS-meterLostS/2)
 		e.reportedKW = e.draw.workKW()
@@ -120,7 +122,7 @@ func (e *Estimator) Advance(nowS, elapsedS float64, now Draw, past []Sample, hel
 	if before.Guessed && len(e.history.known()) == 0 { // nor does power or cooling lag behind a guess
 		e.reportedKW, e.SettlingForS = e.draw.workKW(), plan.DefaultBaselineS
 	}
-	e.followSilence(before.silent(), leftKW)
+	e.followSilence(silentBefore, leftKW)
 	e.followWork(elapsedS)
 	e.followFleet()
 	e.record(past)
@@ -164,9 +166,9 @@ func (e *Estimator) followWork(elapsedS float64) {
 	if len(e.history) > 0 { // cooling went on while nobody led
 		elapsedS = max(e.nowS-e.history[len(e.history)-1].AtS, 0)
 	}
-	numeric.Approach(&e.Work.CooledKW, e.draw.recentKW()-e.RestedKW(), elapsedS, e.site.CoolingLagS)
+	numeric.Approach(&e.Work.CooledKW, e.draw.recentKW()-e.unsettledKW(), elapsedS, e.site.CoolingLagS)
 	if e.SettlingForS > 0 && elapsedS < plan.DefaultBaselineS {
-		e.Work.CooledKW = e.Work.NowKW - e.RestedKW()
+		e.Work.CooledKW = e.Work.NowKW - e.unsettledKW()
 	}
 	e.SettlingForS = max(e.SettlingForS-elapsedS, 0)
 }
@@ -204,8 +206,11 @@ func (e *Estimator) errorKW(change work) float64 {
 // PowerKW is the best estimate of power now.
 func (e *Estimator) PowerKW() float64 { return e.workKW(e.Work) + e.SilentKW + e.Floor.kw() }
 
-// IdleKW is what the machines would draw with no work at all, once cooling had followed. It includes other load.
-func (e *Estimator) IdleKW() float64 { return e.Floor.kw() }
+// IdleKW is what the machines would draw with no work at all, once cooling had followed. It includes other load,
+// and leaves out the machines that rest.
+func (e *Estimator) IdleKW() float64 {
+	return e.Floor.kw() - e.SettledGain()*(e.Rested.KW+e.unsettledKW())
+}
 
 // NowKW is the power to steer by: PowerKW, and what no cut may count on. BaselineLacksKW adjusts it for each command.
 func (e *Estimator) NowKW() float64 {
@@ -243,7 +248,7 @@ func (e *Estimator) SettledGain() float64 { return 1 + e.site.CoolingShare }
 func (e *Estimator) AddCooling(horizonsS, curveKW []float64) {
 	nowKW, beforeKW, cooledKW := curveKW[0], curveKW[0], e.Work.CooledKW
 	for at := 1; at < len(curveKW); at++ {
-		workKW := e.draw.workKW() - e.RestedKW() + (beforeKW+curveKW[at])/2 - nowKW
+		workKW := e.draw.workKW() - e.unsettledKW() + (beforeKW+curveKW[at])/2 - nowKW
 		numeric.Approach(&cooledKW, workKW, horizonsS[at]-horizonsS[at-1], e.site.CoolingLagS)
 		beforeKW = curveKW[at]
 		curveKW[at] += e.site.CoolingShare * (cooledKW - e.Work.CooledKW)

@@ -3,10 +3,54 @@ package metering
 import "github.com/ebbgate/ebbgate/internal/core/numeric"
 
 // A machine that has been ordered off is taken to be idle, with leeway down to nothing. So only a meter's readings give it a fall,
-// as part of SilentKW, and a fall beyond that leeway is other load's.
+// as part of SilentKW. Once it has settled that fall becomes work below idle, and its leeway goes: with so wide a leeway the estimate
+// would follow all of the meter's noise, and take a fall in other load for a rest. See journal/resting-machines.md.
 
-// RestedKW is how much less than idle the meter has shown such machines to draw.
-func (e *Estimator) RestedKW() float64 { return numeric.Clamp(-e.SilentKW, 0, e.draw.RestingW/1000) }
+// standbyShare of its idle power is what a machine is expected to draw when it is off.
+const standbyShare = 0.05
+
+// rested is the part of the work that belongs to machines which have settled.
+type rested struct {
+	// KW is how much less than idle they are taken to draw, and MostKW the leeway that they had.
+	KW, MostKW float64
+}
+
+// followRests moves machines between the leeway and the work, which never changes the estimate. It returns the last leeway as it
+// would have been after that.
+func (e *Estimator) followRests(before leeway) leeway {
+	r, settledKW := &e.Rested, e.draw.OffW/1000
+	mostKW, movedKW := settledKW-r.MostKW, 0.0
+	switch {
+	case mostKW < 0:
+		movedKW = r.KW * mostKW / r.MostKW
+		e.SilentKW += movedKW
+	case mostKW > 0 && e.Floor.Fixed && e.Meter.State == OK && !e.Blind():
+		// A reading's noise can hide one machine's fall. What the meter has not shown goes to the floor, which readings move either way.
+		shownKW := numeric.Clamp(-e.SilentKW, 0, mostKW)
+		movedKW = max(shownKW, (e.IdleShare()-standbyShare)*mostKW)
+		e.SilentKW, e.Floor.DriftKW = e.SilentKW+shownKW, e.Floor.DriftKW+movedKW-shownKW
+	default:
+		mostKW = 0
+	}
+	r.KW, r.MostKW, e.reportedKW = r.KW+movedKW, r.MostKW+mostKW, e.reportedKW-movedKW
+	e.draw.AcceleratorW, e.draw.RecentW = e.draw.AcceleratorW-1000*r.KW, e.draw.RecentW-1000*r.KW
+	e.draw.SilentLessW, e.draw.RestingW = max(e.draw.SilentLessW-1000*r.MostKW, 0), max(e.draw.RestingW-1000*r.MostKW, 0)
+	before.LessKW = max(before.LessKW-mostKW, 0)
+	return before
+}
+
+// unsettledKW is the fall that the meter has shown of machines that have yet to settle.
+func (e *Estimator) unsettledKW() float64 { return numeric.Clamp(-e.SilentKW, 0, e.draw.RestingW/1000) }
+
+// RestedKW is how much less than idle the machines that rest draw, before cooling.
+func (e *Estimator) RestedKW() float64 {
+	// The floor has any of their fall that did not come.
+	missingKW := 0.0
+	if len(e.Bases) > 0 {
+		missingKW = numeric.Clamp(e.Floor.DriftKW-e.Bases[0].DriftKW, 0, e.Rested.KW)
+	}
+	return e.Rested.KW - missingKW + e.unsettledKW()
+}
 
 // IdleShare is what the machines draw when idle, as a share of what the config says, as far as the floor shows it to be less.
 func (e *Estimator) IdleShare() float64 {

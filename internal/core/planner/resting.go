@@ -45,8 +45,9 @@ type resting struct {
 type machineRest struct {
 	state rest.State
 	// away is set if it has been ordered off, and its gate does not report an engine that serves. powered is set if it is known to be on.
-	away, powered bool
-	cleared       uint64
+	// settled is set once it has been off for long enough for a meter to show that.
+	away, powered, settled bool
+	cleared                uint64
 }
 
 // SetRests gives the ledger's rests for the next Step.
@@ -76,6 +77,7 @@ func (e *estimator) markRests(nowS float64) {
 		r.state = e.steward.State(m.name, up)
 		r.away = r.state != rest.Awake && r.state != rest.Closing && r.state != rest.Clearing && !up
 		r.powered = !m.silent(nowS) || (r.state == rest.Waking || r.state == rest.Stuck) && e.steward.Reading(m.name).Power == rest.PowerOn
+		r.settled = r.state == rest.Off && e.steward.SinceS(m.name) > shownS
 		if e.marked = e.marked || r.state != rest.Awake; !r.away {
 			e.serving = append(e.serving, m)
 		}
@@ -111,7 +113,7 @@ func (i *instance) awayDraw() metering.Draw {
 		draw.SilentLessW, draw.SilentMoreW = bootLeewayW*count, bootLeewayW*count
 	default:
 		draw.RestingW = idleW + i.pool.hostW*count
-		draw.SilentLessW = draw.RestingW
+		draw.SilentLessW, draw.OffW = draw.RestingW, boolShare(r.settled)*draw.RestingW
 		if r.state == rest.Waking || r.state == rest.Stuck {
 			draw.SilentMoreW = bootLeewayW * count
 		}

@@ -86,7 +86,7 @@ type Keep struct {
 // Keep is the pool's reserve if losing a rack would take so many instances. pressed is set while a limit needs more machines to rest.
 // Otherwise Ample is what it would be in the deepest cut, for the offer.
 func (r *Reserve) Keep(mode Mode, pressed bool, rackInstances int) Keep {
-	const ampleShare, calmShare = 1.02, 1.08
+	const ampleShare, calmShare = 1.02, 1.04
 	recent := peakOf(r.Peaks[:peakMinutes]).greater(r.Mean)
 	reserve := func(own, here, burst float64) float64 {
 		return max(aloneShare*own, max(max(burst, r.Rise)*here, leastInstances)+float64(rackInstances))

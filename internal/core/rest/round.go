@@ -13,8 +13,8 @@ const (
 	returnShare = 0.9
 	// wakeShare of a site's machines may begin to wake in a minute, which bounds inrush and the load on its image servers.
 	wakeShare = 0.2
-	// stopShare of them may be ordered off in a second, so that the fall is no step.
-	stopShare = 1.0 / 60
+	// Machines are ordered off in stages of at most stageShare of them, stageS apart, so that a meter shows each fall before the next.
+	stageShare, stageS = 0.25, 15.0
 	// Under a limit, machines wake once there has been room for them for spareS, with spareShare of their saving to spare.
 	spareS, spareShare = 60.0, 0.25
 )
@@ -34,7 +34,12 @@ type round struct {
 
 func (s *Steward) newRound(site Site) *round {
 	r := &round{Steward: s, Site: site, in: map[State][]*Machine{}, to: map[string]State{}}
-	r.stops = stopShare * float64(len(site.Machines))
+	r.stops = stageShare * float64(len(site.Machines))
+	for _, rest := range s.ledger.Record.All() {
+		if math.Abs(s.sinceS(rest.OrderedAt)) < stageS {
+			r.stops = 0
+		}
+	}
 	r.awake, r.coming = make([]float64, len(site.Keep)), make([]float64, len(site.Keep))
 	for _, m := range site.Machines {
 		state := s.State(m.Name, m.Up)
