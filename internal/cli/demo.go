@@ -17,9 +17,13 @@ import (
 //go:embed demo.yaml
 var demoScenario []byte
 
+//go:embed demo-rest.yaml
+var restDemoScenario []byte
+
 func newDemo() *cobra.Command {
 	var outDir string
 	var sites int
+	var rests bool
 	cmd := &cobra.Command{
 		Use:     "demo",
 		GroupID: groupSimulate,
@@ -28,7 +32,11 @@ func newDemo() *cobra.Command {
 			"print the score and clean up.\nIt takes a little over two minutes.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			s, err := scenario.Read(bytes.NewReader(demoScenario), "")
+			text, periodS := demoScenario, 2.0
+			if rests {
+				text, periodS = restDemoScenario, 20
+			}
+			s, err := scenario.Read(bytes.NewReader(text), "")
 			if err != nil {
 				return err
 			}
@@ -46,13 +54,15 @@ func newDemo() *cobra.Command {
 			report, err := drill.Run(cmd.Context(), drill.Options{
 				Scenario: s, OutDir: outDir, StreamIntervalMs: drill.DefaultStreamIntervalMs,
 				Started: func(cluster *local.Cluster) { introduceDemo(out, s, cluster) },
-				Watcher: &drill.Live{Out: out, PeriodS: 2},
+				Watcher: &drill.Live{Out: out, PeriodS: periodS},
 			})
 			return printVerdict(out, report, err)
 		},
 	}
 	cmd.Flags().StringVar(&outDir, "out", "", "keep the records, the report and the nodes' logs in this directory")
 	cmd.Flags().IntVar(&sites, "sites", 1, "run a fleet of so many sites, and cut one by sending its work to the others")
+	cmd.Flags().BoolVar(&rests, "rest", false, "call a cut under the idle floor, so that machines are switched off and later wake; takes four minutes")
+	cmd.MarkFlagsMutuallyExclusive("sites", "rest")
 	return cmd
 }
 
@@ -63,5 +73,9 @@ func introduceDemo(out io.Writer, s *scenario.Scenario, cluster *local.Cluster) 
 	fmt.Fprintf(out, "%d large and %d small model instances. Clients send %.0f chat requests a second and check\n",
 		s.Fleet.Large, s.Fleet.Small, s.Traffic.Rate)
 	fmt.Fprintf(out, "every token. At %.0f s the grid asks for %.0f kW less, for %.0f s.\n\n", call.AtS, call.Curtail.CutKW, call.Curtail.ForS)
+	if cluster.Hook != nil {
+		fmt.Fprintf(out, "Emptied machines draw too much for that, so Ebbgate has a power hook shut some down over Redfish. They take\n")
+		fmt.Fprintf(out, "ten minutes to come back, so the clock runs %g times as fast.\n\n", s.ClockScale)
+	}
 	fmt.Fprintf(out, "  Dashboard  %s/#token=%s\n\n", cluster.Controllers[0].URL, cluster.OperatorToken)
 }

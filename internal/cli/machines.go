@@ -37,10 +37,18 @@ func printMachines(w io.Writer, list api.Machines) {
 		for _, model := range slices.Sorted(maps.Keys(m.Instances)) {
 			instances = append(instances, fmt.Sprintf("%d %s", m.Instances[model], model))
 		}
+		if m.Rest != nil {
+			m.State += ": " + string(m.Rest.State)
+		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%s\n", m.Name, m.State,
 			oneLine(m.Address), m.Answers, m.Down, oneLine(strings.Join(instances, ", ")))
 	}
 	_ = table.Flush()
+	for _, m := range list.Machines {
+		if m.Rest != nil && m.Rest.Problem != "" {
+			printFact(w, "Power hook", "%s: %s", m.Name, m.Rest.Problem)
+		}
+	}
 	printNames(w, "Absent", "", list.Absent)
 	printNames(w, "Retired", "", list.Retired)
 }

@@ -112,6 +112,7 @@ func printStatus(w io.Writer, s api.Status) {
 		}
 		printFact(w, "Flexible work", "%.0f%% is moved off its first pool, %s", 100*s.FlexShare, why)
 	}
+	printRests(w, s.Rest)
 	printLayout(w, s.Pools)
 	if s.Next != nil {
 		printFact(w, "Next", "%s", describeCommand(*s.Next))

@@ -47,7 +47,7 @@ func (c *Config) healthOf(account loop.Account, deadControllers []string, spareC
 		Condition: Healthy, Outages: []string{}, ReportAgeS: account.ReportAgeS,
 		DeadControllers: append([]string{}, deadControllers...), SpareControllers: spareControllers,
 		DeadRouters: account.DeadRouters, LiveRouters: account.LiveRouters, SpareRouters: max(account.LiveRouters-1, 0),
-		DeadGates: account.DeadGates, LiveGates: max(len(account.Roster.Members)-len(account.DeadGates), 0),
+		DeadGates: account.DeadGates, LiveGates: max(len(account.Roster.Members)-len(account.DeadGates)-account.RestingGates, 0),
 	}
 	if h.LiveRouters == 0 && !trial {
 		h.Outages = append(h.Outages, "no router is reporting")

@@ -16,6 +16,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
 	"github.com/ebbgate/ebbgate/internal/core/report"
+	"github.com/ebbgate/ebbgate/internal/core/rest"
 )
 
 // claimPath is only for other controllers.
@@ -34,7 +35,7 @@ type Machines struct {
 type Machine struct {
 	Name    string `json:"name"`
 	Address string `json:"address"`
-	// State is the first that holds of retiring, silent, stopping, observing, cordoned, down, unreachable and serving.
+	// State is the first that holds of retiring, resting, silent, stopping, observing, cordoned, down, unreachable and serving.
 	State  string            `json:"state"`
 	Labels map[string]string `json:"labels,omitempty"`
 	// Instances counts its engines by model. Down counts those that take no work.
@@ -42,6 +43,8 @@ type Machine struct {
 	Down      int            `json:"down"`
 	Answers   int            `json:"answers"`
 	Enrolled  bool           `json:"enrolled"`
+	// Rest is set while the machine is out of service for a rest.
+	Rest *rest.MachineStatus `json:"rest,omitempty"`
 }
 
 // Machines lists the machines.
@@ -70,12 +73,15 @@ func (s *Server) getMachines(*http.Request) (int, any, error) {
 	}
 	reply := Machines{Machines: []Machine{}, Retired: append([]string{}, agenda.RetiredMachines()...)}
 	reply.Absent = append([]string{}, account.Roster.Absent...)
-	retired := setOf(reply.Retired)
+	retired, rests := setOf(reply.Retired), restsByMachine(account.Rest)
 	cordoned := setOf(command.Selected(account.Roster.Members, agenda.Cordons...))
 	for _, member := range account.Roster.Members {
 		machine := machineOf(member, about[member.Name], account.Activity, cordoned[member.Name])
 		if machine.State == "serving" && routers.miss(member.Name) {
 			machine.State = "unreachable"
+		}
+		if machine.Rest = rests[member.Name]; machine.Rest != nil {
+			machine.State = "resting"
 		}
 		if retired[member.Name] {
 			machine.State = "retiring"
@@ -91,6 +97,15 @@ func (s *Server) getMachines(*http.Request) (int, any, error) {
 	}
 	slices.SortFunc(reply.Machines, func(a, b Machine) int { return cmp.Compare(a.Name, b.Name) })
 	return http.StatusOK, reply, nil
+}
+
+// restsByMachine has the machines that are not in service. status may be nil.
+func restsByMachine(status *rest.Status) map[string]*rest.MachineStatus {
+	rests := map[string]*rest.MachineStatus{}
+	for i := 0; status != nil && i < len(status.Machines); i++ {
+		rests[status.Machines[i].Name] = &status.Machines[i]
+	}
+	return rests
 }
 
 func setOf(names []string) map[string]bool {

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/ebbgate/ebbgate/internal/core/report"
+	"github.com/ebbgate/ebbgate/internal/core/rest"
 )
 
 // liveS is how long a node may be silent before its last report.About is ignored.
@@ -17,6 +18,7 @@ func (s *Status) describeNodes(nodes []report.Node) {
 	s.ConfigDiffers = []string{}
 	having, observing := map[string][]string{}, 0
 	var otherKeys []string
+	rests := restsByMachine(s.Rest)
 	for _, node := range nodes {
 		if node.SilentS > liveS {
 			continue
@@ -26,6 +28,9 @@ func (s *Status) describeNodes(nodes []report.Node) {
 		}
 		if node.Keys != "" && node.Keys != nodes[0].Keys {
 			otherKeys = append(otherKeys, node.Name)
+		}
+		if m := rests[node.Name]; m != nil && (m.State == rest.Stopping || m.State == rest.Waking) {
+			continue // Its engines are expected to be down.
 		}
 		for _, problem := range node.Problems {
 			having[problem] = append(having[problem], node.Name)

@@ -83,6 +83,9 @@ func (s *Server) describe(account loop.Account) Status {
 	}
 	status.Warnings = append(status.Warnings, status.PowerWarnings...)
 	status.Warnings = append(status.Warnings, status.LimitWarnings...)
+	if status.Rest != nil {
+		status.Warnings = append(status.Warnings, status.Rest.Problems...)
+	}
 	nodes := s.cfg.Site.Nodes()
 	if account.UnderCommitmentShare > mostlyShare && status.CommitmentKW > 0 && !isTrial(nodes) {
 		status.Warnings = append(status.Warnings, fmt.Sprintf(

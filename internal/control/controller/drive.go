@@ -95,6 +95,7 @@ func (s *site) review() bool {
 		s.lead, s.following, s.gatherFromS = s.hub.Lead(roster), "", s.clock.NowS()
 		s.witnesses = witnesses{}
 		agenda := s.commands.Agenda()
+		s.lead.SetRests(agenda.Rests)
 		s.lead.Retire(agenda.RetiredMachines())
 	}
 	return true
@@ -141,6 +142,7 @@ func (s *site) plan() (sent bool) {
 	s.loop.SetRoster(roster)
 	s.absorb()
 	nowS, agenda := s.clock.NowS(), s.commands.Agenda()
+	s.lead.SetRests(agenda.Rests)
 	s.lead.Retire(agenda.RetiredMachines())
 	s.recallTime(agenda.Guess, false)
 	now := s.commands.Now()

@@ -197,7 +197,7 @@ func (e emitter) fleet(status *planner.Status) {
 		e.gauge(wakesDesc, pool.WakesPerS, string(pool.Pool))
 		for activity, count := range map[string]int{
 			"open": pool.Open, "draining": pool.Draining, "idle": pool.Idle,
-			"silent": pool.Silent, "down": pool.Down, "cordoned": pool.Cordoned,
+			"silent": pool.Silent, "down": pool.Down, "cordoned": pool.Cordoned, "resting": pool.Resting,
 		} {
 			e.gauge(instancesDesc, float64(count), string(pool.Pool), activity)
 		}

@@ -16,7 +16,7 @@ func settingsOf(c *config.Config) planner.Settings {
 		Classes: c.ClassTable(), Site: site, Prepare: c.Placement == config.Prepared,
 		BetweenCuts: c.BetweenCuts, Allowances: c.Allowances(), CommitmentKW: c.Commitment.KW, FlexAheadShare: c.FlexAheadShare,
 		LimitKW: *cmp.Or(c.LimitKW, new(0.0)), RampUpKWPerS: *cmp.Or(c.RampUpKWPerS, new(0.0)),
-		Feeds: c.FeedTable(), Here: c.Location(), Peers: c.PeerLocations(), Canaries: c.Canaries,
+		Feeds: c.FeedTable(), Here: c.Location(), Peers: c.PeerLocations(), Canaries: c.Canaries, Rest: c.RestSettings(),
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/core/membership"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/rest"
 )
 
 const (
@@ -30,6 +31,7 @@ type Lead struct {
 	stop       func()
 	// inheritedGates counts the gates in the roster from which this lead started.
 	inheritedGates int
+	rests          *rest.Record
 	// roster is the one last given to the planner. The next published plan names it.
 	roster  *packedRoster
 	kinds   *estimate.Table
@@ -65,12 +67,12 @@ func (l *Lead) Resign() {
 	l.stop()
 }
 
-// Expected is how many gates the last planner heard or, failing that, the roster lists.
+// Expected is how many gates the last planner heard or, failing that, the roster lists that do not rest.
 func (l *Lead) Expected() int {
 	if left := l.hub.handover.Load(); left != nil && left.gatesHeard > 0 && l.inheritedGates > 0 {
 		return left.gatesHeard
 	}
-	return l.inheritedGates
+	return max(l.inheritedGates-len(l.rests.All()), 0)
 }
 
 // Begin reports whether there is a roster to plan by. If not, the ledger is recording one, and the caller must ask again.
@@ -85,6 +87,14 @@ func (l *Lead) Retire(gates []string) {
 	if !slices.Equal(gates, l.retired) {
 		l.retired = gates
 		l.members.track(func(t *membership.Tracker, nowS float64) { t.Retire(nowS, gates) })
+	}
+}
+
+// SetRests gives the machines that rest, whose gates keep their places in the roster while they are silent.
+func (l *Lead) SetRests(rests *rest.Record) {
+	if rests != l.rests {
+		l.rests = rests
+		l.members.track(func(t *membership.Tracker, _ float64) { t.SetRests(rests) })
 	}
 }
 

@@ -19,6 +19,9 @@ const (
 	Stuck    State = "stuck"
 )
 
+// States are those of a machine that is not in service, in their order.
+var States = []State{Closing, Clearing, Stopping, Off, Waking, Stuck}
+
 // orderedOff reports whether the hook is to keep the machine off.
 func (s State) orderedOff() bool { return s == Stopping || s == Off }
 

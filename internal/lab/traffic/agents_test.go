@@ -127,7 +127,7 @@ func TestBadAgentsAndBasesAreNamed(t *testing.T) {
 		"based_on: larkspur-peak\nevents: [{at_s: 1, lose_tier: machines}]":  "lose_tier: needs engines.cache_tier",
 		"based_on: larkspur-peak\nengines: {cache_tier: host}":               "engines.cache_tier: holds the blocks of a prefix cache",
 		"based_on: agents\nengines: {cache_tier: host, tier_link_ms: 0.03}":  "have no meaning unless cache_tier is shared",
-		"based_on: agents\nrest_machines: in_cuts":                           "cannot yet decide to rest machines",
+		"based_on: agents\nrest_machines: always":                            "always needs between_cuts: save",
 		"based_on: agents/herd":                                              "only one step is allowed",
 		"based_on: nowhere.yaml":                                             "based_on: open",
 	} {

@@ -5,7 +5,7 @@ import { byId, explain, fill, make, remPx } from "./dom.js";
 import { figure, percent, upperFirst } from "./format.js";
 
 // In the order of planner.Activity.
-const activities = ["vacated", "idle", "open", "draining", "silent", "down", "cordoned"];
+const activities = ["vacated", "idle", "open", "draining", "silent", "down", "cordoned", "resting"];
 const largestCellRem = 5;
 const troubles = ["silent", "down", "cordoned"];
 const namesShown = 6;
