@@ -128,6 +128,7 @@ type Account struct {
 	serial                  uint64
 	// admitted counts the commits since the last report, and declined the proposals that did not fit.
 	admitted, declined uint32
+	notices            notices
 }
 
 // totals sums the tickets.
@@ -245,6 +246,7 @@ func (a *Account) Propose(nowS float64, proposal Proposal, current plan.Held, se
 	}
 	if refusal := a.fitInRound(nowS, &candidate, proposal.LastResort); refusal != fleet.Admitted {
 		a.declined++
+		a.notices.declined(nowS, role)
 		a.noteRefusal(nowS, &proposal, &candidate, refusal)
 		return nil, refusal
 	}
@@ -258,6 +260,7 @@ func (a *Account) Propose(nowS float64, proposal Proposal, current plan.Held, se
 		return nil, refusal
 	}
 	candidate.wakes = (role == plan.Closed || role == plan.Capped) && len(a.tickets) == a.reservations
+	a.notices.admitted()
 	a.turn.take(nowS, &candidate)
 	a.joinRound(&candidate)
 	a.unforeseen.admit(nowS, &candidate)
@@ -529,7 +532,7 @@ func (a *Account) ReportInto(nowS float64, state *report.Instance) {
 	a.observer.setStep(a.kvTokens-a.owed.tokens, a.skewS(nil))
 	state.Up = a.up
 	state.Admitted, state.Declined, a.admitted, a.declined = a.admitted, a.declined, 0, 0
-	state.Load = a.Load()
+	state.Load, state.RoomTokens = a.Load(), a.RoomTokens(nowS)
 	state.Foreign = a.foreign.requests
 	state.KVTokens = uint32(a.kvTokens) + uint32(a.foreign.kvTokens)
 	a.reportContexts(nowS, state)

@@ -1,7 +1,5 @@
 package admit
 
-import "github.com/ebbgate/ebbgate/internal/core/estimate"
-
 // Tenants share keys, so however many of a kind's prompts have been counted, the next may be another tenant's, and denser.
 // Deadlines therefore allow for all text that the engine has not counted to be as dense as a stranger's, whatever its kind.
 // Memory goes by the kind's own bound, since it is shared by many prompts, whose errors cancel. journal/unforeseen-work.md has the price.
@@ -24,7 +22,7 @@ func (a *Account) sizeOf(proposal *Proposal, r *reuse) promptSize {
 	least, likely, most := proposal.Expect.Profile.PromptTokens(added)
 	densest := 0
 	if least < most { // a prediction with no range trusts the estimate
-		densest = estimate.DenseFactor*added - a.prefillFor(absorbedS).tokens
+		densest = densestTokens(&a.profile, added)
 	}
 	if 2*knownEstimate > proposal.estimatedTokens() { // the rest is likely to be as dense as that was, even if its kind's text seldom is
 		likely = added * knownCount / knownEstimate

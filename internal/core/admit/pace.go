@@ -1,6 +1,9 @@
 package admit
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // pace is how fast an engine would run with the candidate added.
 type pace struct {
@@ -39,13 +42,8 @@ func (p pace) longestStepS(work prefill, longestPrompt int) float64 {
 // Against others' deadlines the candidate's work counts as padded.
 func (p pace) allowsPrefill(nowS float64, candidate *Ticket, padded prefill) bool {
 	a := p.account
-	missS, longestPrompt := candidate.riskS, candidate.densestTokens
-	loadsS := candidate.loadRiskS()
-	for t := range a.unread {
-		loadsS += t.loadRiskS()
-		missS = max(missS, t.riskS, loadsS)
-		longestPrompt = max(longestPrompt, t.densestTokens)
-	}
+	missS, longestPrompt := a.unreadRisks(candidate.loadRiskS())
+	missS, longestPrompt = max(missS, candidate.riskS), max(longestPrompt, candidate.densestTokens)
 	if candidate.started.Home { // turned away, it would be read again whole, so it is not for work that is probably done
 		doneS := a.observer.probablyDoneS()
 		p.owed = p.owed.minus(a.prefillFor(doneS))
@@ -71,10 +69,26 @@ func (p pace) allowsPrefill(nowS float64, candidate *Ticket, padded prefill) boo
 	if a.lockstep != nil {
 		return p.allowsOnRanks(nowS, candidate, padded)
 	}
-	stalled = p.owed.plus(padded)
+	return p.slackS(nowS, padded, candidate.recovery) >= 0
+}
+
+// unreadRisks returns the longest that the owed prompts could grow by, and the longest that any could be. Any one may miss the cache,
+// or all loads from a tier may fail together, beside others that would add loadsS.
+func (a *Account) unreadRisks(loadsS float32) (missS float32, longestPrompt int32) {
+	for t := range a.unread {
+		loadsS += t.loadRiskS()
+		missS, longestPrompt = max(missS, t.riskS, loadsS), max(longestPrompt, t.densestTokens)
+	}
+	return missS, longestPrompt
+}
+
+// slackS is the least time that any request could still spare, once the owed prompts and the added one had been read.
+// If one could spare none, the result is only sure to be negative. A recovery overtakes the reservations.
+func (p pace) slackS(nowS float64, added prefill, recovery bool) float64 {
+	a, stalled := p.account, p.owed.plus(added)
 	endS := nowS + p.stallS(stalled)
 	allSteps := p.steps(stalled)
-	later := padded
+	later, slackS := added, math.Inf(1)
 	for _, t := range slices.Backward(a.tickets) {
 		steps, dueS := allSteps, t.nextDueS()
 		if t.stage != decoding {
@@ -85,14 +99,14 @@ func (p pace) allowsPrefill(nowS float64, candidate *Ticket, padded prefill) boo
 		if t.stage != decoding && t.loads() {
 			steps = 0 // later prompts pass it while it loads
 		}
-		if t.stage == reserved && (candidate.recovery || t.handed || nowS > t.proposedS+promptCommitS) {
+		if t.stage == reserved && (recovery || t.handed || nowS > t.proposedS+promptCommitS) {
 			steps = 0 // its commit may come after the candidate's
 		}
-		if endS > dueS+steps*t.perTokenS {
-			return false
+		if slackS = min(slackS, dueS+steps*t.perTokenS-endS); slackS < 0 {
+			break
 		}
 	}
-	return true
+	return slackS
 }
 
 // outlastsAnyMiss reports whether a new request would be on time if any one prompt ahead of it missed the cache, however sure its hit seems.
@@ -182,9 +196,6 @@ func (s *starved) tokens(nowS float64) int {
 
 // LongestStepS is how long the engine's step may take, with the prompts that it owes.
 func (a *Account) LongestStepS() float64 {
-	longestPrompt := int32(0)
-	for t := range a.unread {
-		longestPrompt = max(longestPrompt, t.densestTokens)
-	}
+	_, longestPrompt := a.unreadRisks(0)
 	return pace{account: a, slowdown: a.observer.slowdown, stepS: a.observer.slowedStepS()}.longestStepS(a.owed, int(longestPrompt))
 }

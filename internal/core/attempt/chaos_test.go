@@ -14,6 +14,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/place"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/prefix"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
@@ -225,16 +226,17 @@ func (c *chaos) Refuses() bool {
 // chaosPlacer offers random candidates, and traces all that it is told.
 type chaosPlacer struct{ *chaos }
 
-func (chaosPlacer) SetRoster(plan.Roster)                   {}
-func (chaosPlacer) SetPlan(plan.Held)                       {}
-func (chaosPlacer) SetLoads(float64, plan.Loads)            {}
-func (chaosPlacer) SetKinds(*estimate.Table)                {}
-func (chaosPlacer) Trust(string)                            {}
-func (p chaosPlacer) Avoid(_ float64, gate string)          { p.line("    avoid", gate) }
-func (p chaosPlacer) Suspect(_ float64, gate string)        { p.line("    suspect", gate) }
-func (p chaosPlacer) Brace(_ float64, pool fleet.Pool)      { p.line("    brace", pool) }
-func (p chaosPlacer) LostShare(float64, fleet.Pool) float64 { return float64(p.plans%3) / 8 }
-func (p chaosPlacer) Packs(float64, fleet.Pool) bool        { return p.plans/32%2 == 0 }
+func (chaosPlacer) SetRoster(plan.Roster)                           {}
+func (chaosPlacer) SetPlan(plan.Held)                               {}
+func (chaosPlacer) SetLoads(float64, plan.Loads)                    {}
+func (chaosPlacer) SetRoom(float64, prefix.Place, plan.Rough, bool) {}
+func (chaosPlacer) SetKinds(*estimate.Table)                        {}
+func (chaosPlacer) Trust(string)                                    {}
+func (p chaosPlacer) Avoid(_ float64, gate string)                  { p.line("    avoid", gate) }
+func (p chaosPlacer) Suspect(_ float64, gate string)                { p.line("    suspect", gate) }
+func (p chaosPlacer) Brace(_ float64, pool fleet.Pool)              { p.line("    brace", pool) }
+func (p chaosPlacer) LostShare(float64, fleet.Pool) float64         { return float64(p.plans%3) / 8 }
+func (p chaosPlacer) Packs(float64, fleet.Pool) bool                { return p.plans/32%2 == 0 }
 
 func (p chaosPlacer) Follows(_ *fleet.Class, promptTokens int, returning bool) (asks, tells bool) {
 	p.line("    follows", promptTokens, returning)

@@ -13,13 +13,24 @@ import (
 
 func TestAWaitThatANewRequestClaimsLeavesItTimeForABusyInstance(t *testing.T) {
 	s := newSite(3, 1)
-	for _, waitedS := range []float64{0.5, 0.95, 1, 5, 4e6} {
+	for _, waitedS := range []float64{0.5, 0.8} {
 		r := s.begin(attempt.Spec{WaitedS: waitedS})
 		assert.Greater(t, r.Proposal.FirstLeftS, 0.6*r.Class.FirstS, waitedS)
 		s.reply(r, fleet.Admitted)
 		r.Delivered(s.nowS+0.6, 0, 1, 0, false)
 		assert.True(t, r.Status().Late, "status counts all of a wait of %g s", waitedS)
 	}
+}
+
+func TestARequestThatBusyRoutersHaveKeptTooLongIsRefusedAndNotMadeLate(t *testing.T) {
+	s := newSite(3, 1)
+	for _, waitedS := range []float64{0.9, 1, 5, 4e6} {
+		r := s.begin(attempt.Spec{WaitedS: waitedS})
+		assert.Equal(t, wire.Overloaded, r.End.Outcome, waitedS)
+		assert.Equal(t, proposing, s.begin(attempt.Spec{WaitedS: waitedS, Repeated: true}).State, "a repeat may have started")
+		assert.Equal(t, proposing, s.begin(attempt.Spec{UnreadS: waitedS}).State, "no other router has turned it away")
+	}
+	assert.Equal(t, proposing, s.begin(attempt.Spec{WaitedS: 1, PromptTokens: 8000}).State, "its length has earned it the time")
 }
 
 func TestAnUnprovenResumeKeepsTimeForABusyInstance(t *testing.T) {

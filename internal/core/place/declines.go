@@ -14,8 +14,11 @@ const declineMemory = 32
 // declines is the share of one kind's proposals that gates have lately declined.
 type declines float32
 
-// declinesByKind has a pool's share for each role. Proposals that ask to be alone count as Solo's.
-type declinesByKind [plan.Batch + 1]declines
+// declinesByKind has a pool's shares. Proposals that ask to be alone count as Solo's, and those that follow a notice count apart.
+type declinesByKind struct {
+	byRole  [plan.Batch + 1]declines
+	noticed declines
+}
 
 // count takes an outcome. The share may be nil.
 func (d *declines) count(refusal fleet.Refusal) {
@@ -33,12 +36,13 @@ func (s *Search) foreseeDecline(nowS float64, chosen *instance, candidate *Candi
 	if s.heard || candidate.Home {
 		return
 	}
-	kind := s.placer.role(nowS, chosen)
-	if candidate.Solo {
-		kind = plan.Solo
-	} else if kind == plan.Solo {
-		kind = plan.Quick
+	switch shares := &s.pool.declines; {
+	case candidate.Solo:
+		candidate.declines = &shares.byRole[plan.Solo]
+	case chosen == s.lastNoticed:
+		candidate.declines = &shares.noticed
+	default:
+		candidate.declines = &shares.byRole[s.placer.lane(nowS, chosen)]
 	}
-	candidate.declines = &s.pool.declines[kind]
 	candidate.DeclineShare = float32(*candidate.declines)
 }

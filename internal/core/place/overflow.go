@@ -143,10 +143,13 @@ func (s *Search) overflow(nowS float64) *instance {
 		return nil
 	}
 	if s.hurriedS > 0 && s.overflowed.cost < empty {
-		s.overflowed = position{cost: empty}
+		s.overflowed, s.doubtsRooms = position{cost: empty}, true
 	}
 	first := max(int(size.firstShare*float64(len(s.pool.instances))), 1)
 	for at := &s.overflowed; int(at.cost) < len(order); {
+		if at.cost >= empty && len(order[at.cost]) > 0 && s.needTokens > 0 && !s.doubtsRooms { // the busy ones have a second pass first
+			s.doubtsRooms, *at = true, position{}
+		}
 		rest := order[at.cost][min(at.passed, len(order[at.cost])):]
 		if len(rest) == 0 {
 			*at = position{cost: at.cost + 1}

@@ -64,6 +64,7 @@ type pool struct {
 	heirs            heirs
 	fullness         fullness
 	declines         declinesByKind
+	notices          notices
 	popularity       popularity
 	// prefillW is what one of its instances draws while it reads a prompt.
 	prefillW float64
@@ -109,6 +110,7 @@ type instance struct {
 	heard    plan.Load
 	heardAtS float64
 	refused  refused
+	room     room
 }
 
 func servesAlike(a, b *plan.Instance) bool {
@@ -131,7 +133,7 @@ func (p *Placer) SetRoster(roster plan.Roster) {
 	for _, known := range p.pools {
 		known.instances = nil
 		known.slots, known.hashes = nil, nil
-		known.lanes = lanes{}
+		known.lanes, known.notices = lanes{}, nil
 		known.caches = false
 		known.heirs = heirs{}
 		known.revisions = plan.Revisions{}

@@ -185,6 +185,11 @@ type Search struct {
 	heard       bool
 	// counted is set once the request is in the placer's demand.
 	counted bool
+	// needTokens is the room that it looks for, or 0. doubtsRooms is set once it also asks instances that have said less.
+	needTokens  float64
+	doubtsRooms bool
+	// lastNoticed is the latest instance that it has drawn by a notice.
+	lastNoticed *instance
 }
 
 // Begin starts the search for a request.
@@ -212,6 +217,7 @@ func (p *Placer) Begin(nowS float64, request Request) *Search {
 	}
 	s.findContext()
 	s.countOpening()
+	s.findNeed()
 	s.began, s.beganS = s.pool, nowS
 	if request.Recovery != nil && !request.Recovery.Unproven && p.Packs(nowS, s.pool.name) {
 		s.next = slices.Index(sources, fromOverflow)
@@ -312,6 +318,7 @@ func (s *Search) offer(nowS float64, chosen *instance, from source) Candidate {
 		candidate.Overloaded = nowS < s.pool.overloadedUntilS-overloadedS+noGuestsS
 	}
 	s.foreseeDecline(nowS, chosen, &candidate)
+	s.takeRoom(nowS, chosen)
 	return candidate
 }
 
@@ -321,6 +328,7 @@ func (s *Search) enter(other *pool, from source, overflowed position) {
 	s.next = slices.Index(sources, from)
 	s.retryable = 0
 	s.overflowed, s.last = overflowed, lastResorts{}
+	s.findNeed()
 }
 
 // sparesWake reports whether a flexible request has come to its first pool's draining or empty instances in a cut. A burst would
@@ -362,10 +370,21 @@ func (s *Search) draw(nowS float64, from source) *instance {
 		}
 		return s.takeSolo(nowS, &l.byRole[plan.Solo])
 	case fromOpening:
+		if s.context.openingShare == 0 { // no instance is known to have read it
+			if noticed := s.noticed(nowS, role); noticed != nil {
+				return noticed
+			}
+		}
 		return s.fromGroup(nowS, l.byRole[role])
 	case fromOwnLane:
+		if noticed := s.noticed(nowS, role); noticed != nil {
+			return noticed
+		}
 		return s.fromLane(nowS, l, role)
 	case fromOtherLane:
+		if noticed := s.noticed(nowS, other); noticed != nil {
+			return noticed
+		}
 		return s.betterOfTwo(nowS, l.byRole[other])
 	case fromOverflow:
 		return s.overflow(nowS)
@@ -447,7 +466,7 @@ func (s *Search) usable(nowS float64, i *instance) bool {
 	if s.guestIn > 0 && s.pool != s.first && s.placer.load(nowS, i) > guestLoad || s.yields(nowS, i) && s.placer.load(nowS, i) > waitingLoad {
 		return false
 	}
-	if s.waitsForPower(nowS, i) {
+	if s.waitsForPower(nowS, i) || s.lacksRoom(nowS, i) {
 		return false
 	}
 	suspect := s.request.Suspect != "" && i.member.Name == s.request.Suspect ||

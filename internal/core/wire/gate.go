@@ -42,6 +42,8 @@ type Proposal struct {
 	BodyBytes int `cbor:",omitempty"`
 	// FirmBytes is the part of that for which the request cannot start without room. The rest is a guess at a stream's length.
 	FirmBytes int `cbor:",omitempty"`
+	// Notices says that the router can read notices of room on this link.
+	Notices bool `cbor:",omitempty"`
 	// Fence goes with Prefill. A decoder is out until it hears from this worker, so even one that has shown no connector is tried.
 	Fence bool `cbor:",omitempty"`
 }
@@ -63,6 +65,9 @@ type Reply struct {
 	Awaited bool `cbor:",omitempty"`
 	// Stopped says that the instance's answers have all stopped, so that they may be about to move.
 	Stopped bool `cbor:",omitempty"`
+	// RoomTokens is the instance's room, after this proposal. Notice says that no other router has been told of it.
+	RoomTokens plan.Rough `cbor:",omitempty"`
+	Notice     bool       `cbor:",omitempty"`
 	// Wakes says that the plan has closed the instance, and that this is its only work.
 	Wakes bool `cbor:",omitempty"`
 	// Overdue comes with a refusal, and counts the instance's answers that should have ended by now.

@@ -29,6 +29,7 @@ type machine struct {
 	instances []*instance
 	packets   packets
 	contexts  prefix.Directory
+	askers    admit.Askers[*router]
 	power     switchboard.State
 	// awakeS is the gate's awake clock at clockedS.
 	awakeS, clockedS float64
@@ -55,6 +56,8 @@ type instance struct {
 	// reportedSteps is the engine's step count at the last report.
 	reportedSteps int
 	ticking       bool
+	// crowded is set while it is in the world's list of that name.
+	crowded bool
 	// wakeS is when the agenda next calls wake.
 	wakeS    float64
 	wake     func()

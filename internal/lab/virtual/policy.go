@@ -64,6 +64,10 @@ type Account interface {
 	run.Account
 	Awaits(nowS float64, proposal *admit.Proposal, refusal fleet.Refusal) bool
 	Overdue(nowS float64) admit.Overdue
+	RoomForReply(nowS float64, outcome fleet.Refusal) (room plan.Rough, notice bool)
+	Crowded(nowS float64) bool
+	OwesNotice(nowS float64) bool
+	Notice(nowS float64) (room plan.Rough, given bool)
 	Counted(ticket *admit.Ticket, promptTokens int)
 	Cached(nowS float64, ticket *admit.Ticket, cachedTokens int)
 	ReportInto(nowS float64, state *report.Instance)

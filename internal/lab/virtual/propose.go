@@ -25,7 +25,9 @@ func (c *call) propose(a *action.Propose) {
 	p := &proposal{Propose: *a, sentS: r.world.nowS}
 	c.proposals = append(c.proposals, p)
 	router.ask(a.Gate, reach.Wait{LeastS: math.Inf(1)}, func(m *machine) {
-		p.given, p.reply = m.instances[p.Proposal.Index].propose(r, &p.Proposal)
+		in := m.instances[p.Proposal.Index]
+		p.given, p.reply = in.propose(r, &p.Proposal)
+		in.tellRoom(router, &p.reply)
 		p.reply.Loss = m.packets.report(router)
 		if p.closedS > 0 { // the close follows it down the same stream
 			router.release(p.given, p.closedS-p.sentS)

@@ -6,6 +6,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/failover"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/core/report"
+	"github.com/ebbgate/ebbgate/internal/core/run"
 )
 
 // router is the shell around one attempt.Router.
@@ -113,6 +114,7 @@ func (r *router) wake() {
 
 func (w *world) watchReach() {
 	w.every(0.04, reach.LinkTickS, w.tickLinks)
+	w.every(0.01, run.TickS, w.giveNotices)
 	w.every(0.07, reach.TickS, func() {
 		w.fillQueues()
 		for _, r := range w.routers {

@@ -67,6 +67,9 @@ type Options struct {
 
 // world is the whole site. Its parts refer to each other freely.
 type world struct {
+	// crowded has the instances that may give notices of room.
+	crowded []*instance
+
 	agenda
 	scenario *scenario.Scenario
 	run      record.Run

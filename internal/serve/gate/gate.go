@@ -89,6 +89,7 @@ type Feed interface {
 // Gate admits requests to one machine's engines and runs them.
 type Gate struct {
 	Options
+	askers    askers
 	feed      Feed
 	classes   atomic.Pointer[fleet.Classes]
 	instances []*instance
@@ -323,6 +324,7 @@ func (g *Gate) now() core.Now {
 func (g *Gate) tick() {
 	for _, in := range g.instances {
 		in.tick()
+		in.giveNotice()
 	}
 	nowS := g.Clock.NowS()
 	g.answers.followTable(nowS, g.feed.View().Held.KeysMayStand(nowS))

@@ -248,6 +248,7 @@ func (in *instance) propose(propose *wire.Proposal, view *feed.View) (*run, wire
 	var ticket *admit.Ticket
 	ticket, reply.Refusal, reply.Load = in.state.Propose(now, &propose.Proposal, in.gate.Strain.Refuses(), view.Held, view.Seat, in.index)
 	reply.Stopped = in.state.Stopped()
+	reply.RoomTokens, reply.Notice = in.account.RoomForReply(now.S, reply.Refusal)
 	if ticket == nil {
 		body.Set(0)
 		in.noteLongPrompt(now, propose)

@@ -13,6 +13,9 @@ import (
 
 // serveProposal reserves room or refuses, waits for the commit, and sends the answer.
 func (g *Gate) serveProposal(stream *gatelink.Stream, proposal *wire.Proposal) {
+	if proposal.Notices {
+		g.askers.add(stream.Asker())
+	}
 	r, reply := g.reserve(proposal)
 	g.metrics.proposals[reply.Refusal].Inc()
 	reply.Loss = stream.Loss()

@@ -12,6 +12,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/clock"
 	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/base/socket"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/serve/strain"
 )
@@ -34,6 +35,8 @@ type Client struct {
 	Closed func()
 	// Noted, if set before any link is made, takes the gates' notes.
 	Noted NoteHandler
+	// Noticed, if set before any link is made, takes the gates' notices of room. It must not wait.
+	Noticed func(gate reach.Gate, index int, tokens plan.Rough)
 	// Beckoned, if set before any link is made, is called on a goroutine of its own for each Beckon.
 	Beckoned func(reach.Gate)
 	// Secure says whom a link may be made with, and names its protocol. By default it is the site's gate of that name.
@@ -232,6 +235,9 @@ func (c *Client) connect(gate reach.Gate) (*link, error) {
 			c.Noted(from, note)
 		}
 	})
+	if c.Noticed != nil {
+		l.noticed = func(index int, tokens plan.Rough) { c.Noticed(gate, index, tokens) }
+	}
 	go func() {
 		defer c.identity.CloseOnRevocation(conn, func() { c.showCertificates(gate) })()
 		if l.read() && c.Closed != nil {

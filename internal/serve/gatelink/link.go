@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	"github.com/ebbgate/ebbgate/internal/base/socket"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
 
@@ -30,6 +31,8 @@ const (
 	opPulse
 	// opPressure says, by a count of 1 or 0, whether a router would rather have fewer and larger writes.
 	opPressure
+	// opNotice says that an instance has room. It has the instance's index for a stream's number, and a plan.Rough for its count.
+	opNotice
 
 	frameHeaderBytes = 9
 )
@@ -52,8 +55,9 @@ type link struct {
 	// spooler, if set, lets a small write be made at once, which spares waking a goroutine.
 	spooler socket.Spooler
 	// handle serves the streams that the peer opens. It is nil at a router.
-	handle func(*Stream)
-	noted  NoteHandler
+	handle  func(*Stream)
+	noted   NoteHandler
+	noticed func(index int, tokens plan.Rough)
 	// serial is its place among this node's links, in order of their making.
 	serial uint64
 	// heard and heardStrain are set by what arrives, until the next tick.
@@ -223,7 +227,7 @@ func (l *link) readFrame(reader *bufio.Reader) error {
 		l.send(opPulse, 0, 0, nil)
 	}
 	switch {
-	case op > opPressure || count < 0 || count > gateWindowBytes:
+	case op > opNotice || count < 0 || count > gateWindowBytes:
 		return errProtocol
 	case op == opData && id == noteStream:
 		return l.readNote(reader, count)
@@ -231,6 +235,8 @@ func (l *link) readFrame(reader *bufio.Reader) error {
 		return l.readData(reader, s, count)
 	case op == opPulse && count > 0:
 		l.heardStrain.Store(true)
+	case op == opNotice && l.noticed != nil:
+		l.noticed(int(id), plan.Rough(count))
 	case op == opPressure:
 		l.peerPressed.Store(count > 0)
 	case op == opCredit && s != nil:

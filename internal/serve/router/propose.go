@@ -8,6 +8,9 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/attempt/action"
 	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/prefix"
+	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
@@ -39,6 +42,7 @@ func (p *proposals) remove(id action.ProposalID) proposal {
 
 func (c *call) propose(a *action.Propose) {
 	a.Proposal.BodyBytes, a.Proposal.FirmBytes = c.gateBytes()
+	a.Proposal.Notices = true
 	a.Proposal.Unstreamed = a.Proposal.Workers && !c.request.Stream
 	if c.Keyed() && c.apiKey.IsTenant() {
 		_, alias, _ := c.apiKey.Entry()
@@ -112,6 +116,10 @@ func (c *call) nextReply() event.Event {
 		}
 	}
 	return nil
+}
+
+func (rt *Router) noticed(gate reach.Gate, index int, tokens plan.Rough) {
+	rt.decide(func(nowS float64) { rt.placer.SetRoom(nowS, prefix.Place{Gate: gate.Name, Index: index}, tokens, true) })
 }
 
 // tellSearch is due once, as the request is accepted or refused, and before its client is sent anything.

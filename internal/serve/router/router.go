@@ -157,7 +157,7 @@ func New(options Options) *Router {
 	}
 	rt.earlyLooks = rate.NewLimiter(earlyLooksPerS, earlyLooksPerS*peerLookS)
 	rt.links.Closed = func() { rt.decide(rt.core.LinkClosed) }
-	rt.links.Beckoned = rt.collect
+	rt.links.Beckoned, rt.links.Noticed = rt.collect, rt.noticed
 	rt.SetClasses(options.Classes)
 	rt.memory = newMemory(cmp.Or(options.MemoryBytes, budget.MemoryBytes()), options.Keys, options.Metrics)
 	return rt

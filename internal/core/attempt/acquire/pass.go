@@ -8,6 +8,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/place"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/prefix"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
@@ -126,6 +127,7 @@ func (s *Search) hear(a *ask, reply *wire.Reply) (passOver bool) {
 	if site.Reach.Lags(nowS - a.sentS) {
 		site.Placer.Suspect(nowS, gate.Name)
 	}
+	site.Placer.SetRoom(nowS, prefix.Place{Gate: gate.Name, Index: a.candidate.Index}, reply.RoomTokens, reply.Notice)
 	s.pass.overdue.note(&a.candidate, reply.Overdue)
 	if reply.Stopped {
 		site.Placer.Brace(nowS, reply.Model.Pool)

@@ -38,6 +38,14 @@ func (s *Search) spareS() float64 {
 	return s.nextTokenLeftS() - emptyS - readingShare*s.earnedS(s.job.PromptTokens)
 }
 
+// comesTooLate reports whether busy routers have kept a new request so long that not even an empty instance would serve it on time.
+// All of its client's wait counts here, though gates are told of only a part.
+func (s *Search) comesTooLate() bool {
+	j := s.job
+	turnedAway := j.WaitedS > 0 && !j.Accepted() && !j.ClaimsEarlierTry() && !j.IsGuest()
+	return turnedAway && s.spareS() < j.UnreadS
+}
+
 // patient reports whether a new request has the time to search again shortly. A long prompt needs an
 // instance whose answers can wait for it, which comes and goes within a second.
 func (s *Search) patient() bool { return s.mayPause(slackShare * s.earnedS(s.job.PromptTokens)) }

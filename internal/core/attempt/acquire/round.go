@@ -91,6 +91,8 @@ func (s *Search) nextRound() Result {
 	switch {
 	case j.Site.Reach.Position() == reach.CutOff || s.betterElsewhere():
 		return s.endPass()
+	case s.comesTooLate():
+		return s.noRoom(fleet.RefusedBusy)
 	case s.outOfTime(0):
 		return s.noRoom(fleet.RefusedNetwork)
 	case s.wants.ClientUnchecked && j.Site.Isolated() && !j.LeavesIsland():

@@ -5,6 +5,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/place"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/prefix"
 )
 
 // Placer is the part of place.Placer that a router uses. The lab has rivals.
@@ -12,6 +13,7 @@ type Placer interface {
 	SetRoster(plan.Roster)
 	SetPlan(plan.Held)
 	SetLoads(nowS float64, loads plan.Loads)
+	SetRoom(nowS float64, at prefix.Place, tokens plan.Rough, notice bool)
 	SetKinds(*estimate.Table)
 	Avoid(nowS float64, gateName string)
 	Suspect(nowS float64, gateName string)
