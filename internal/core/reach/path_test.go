@@ -32,6 +32,17 @@ func TestAGrowingQueueIsSeenAheadFromFewRepliesAndAHiccupIsNot(t *testing.T) {
 	assert.Greater(t, path.QueueS(), 0.09, "most of the ends were heard before it began")
 }
 
+func TestOneStepToALongerPathIsNoGrowingQueue(t *testing.T) {
+	var path reach.Path[int]
+	for tick := range 20 {
+		for end := range 16 {
+			path.Observe(end, 0.006+0.019*float64(min(tick/5, 1)))
+		}
+		path.Tick()
+		assert.LessOrEqual(t, reach.Queue(path.QueueS()).RefusedShare(), 0.0, "at tick %d", tick)
+	}
+}
+
 func TestOnlyAStandingDelayOnMostEndsIsAQueue(t *testing.T) {
 	const healthyS, ends = 0.002, 12
 	for name, c := range map[string]struct {

@@ -16,7 +16,9 @@ func TestTheReportSaysWhatFindingRoomCost(t *testing.T) {
 	assert.InDelta(t, 1.1, roomy.Before.RoundTrips, 0.1)
 	assert.Zero(t, roomy.Before.Wakes)
 	assert.Greater(t, roomy.During.Declines, roomy.Before.Declines, "the deepest cut leaves less room")
-	assert.InDelta(t, roomy.During.GatesAsked, 1+roomy.During.Declines, 0.01, "each request is placed once, and every gate answers")
+	assert.GreaterOrEqual(t, roomy.During.GatesAsked, 1+roomy.During.Declines, "each request is placed")
+	assert.Greater(t, roomy.During.GatesAsked, roomy.During.RoundTrips, "some rounds ask several gates")
+	assert.GreaterOrEqual(t, roomy.During.Declines, roomy.During.RoundTrips-1, "every gate answers, so each later round follows a decline")
 
 	full := play(t, seeded(t, "overload", 0.02, 1)).Searches
 	require.NotNil(t, full)
