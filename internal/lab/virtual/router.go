@@ -119,7 +119,7 @@ func (w *world) watchReach() {
 		w.fillQueues()
 		for _, r := range w.routers {
 			if r.running() {
-				for _, gate := range r.core.Reach.Tick() {
+				for _, gate := range r.core.Pings(w.nowS) {
 					r.ping(gate)
 				}
 			}
@@ -138,6 +138,7 @@ func (r *router) ping(gate reach.Gate) {
 	r.ask(gate, reach.Wait{LeastS: wait.MostS}, func(*machine) {}, func(ok bool, found reach.Symptom) {
 		answered = true
 		if ok {
+			r.sharedFailure.Heard()
 			r.core.Ponged(w.nowS, gate, w.nowS-sentS)
 		} else if found == reach.DialRefused {
 			r.core.Avoid(w.nowS, gate, found)

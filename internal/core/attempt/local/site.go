@@ -51,6 +51,8 @@ type Site struct {
 	held      plan.Held
 	numbering uint64
 	members   []plan.Member
+	// awake has the gates that Reach was given, once any machine has rested.
+	awake []reach.Gate
 	// hadGates stays set once any roster has had a gate.
 	hadGates bool
 	// models has an entry for each model of the roster.
@@ -81,6 +83,8 @@ func (s *Site) SetRoster(roster plan.Roster) {
 	s.noteModels(&roster)
 	s.numbering, s.members = roster.Numbering, roster.Members
 	s.Reach.SetGates(s.Gates.all)
+	s.awake = nil
+	s.followRests(s.held.MadeAtS)
 }
 
 // SetPlan replaces the plan.
@@ -90,6 +94,7 @@ func (s *Site) SetPlan(held plan.Held) {
 	}
 	s.held = held
 	s.Placer.SetPlan(held)
+	s.followRests(held.MadeAtS)
 }
 
 // Plan is the last one that the router was given.
@@ -135,11 +140,20 @@ func (s *Site) Avoid(nowS float64, gate reach.Gate, found reach.Symptom) {
 // PingWait says when a ping's gate is to be avoided (LeastS), and how long to
 // wait on (MostS), to learn if it is the whole network that is slow.
 func (s *Site) PingWait(gate reach.Gate) reach.Wait {
-	return reach.Wait{LeastS: s.Reach.PatienceS(gate, 0), MostS: s.Reach.PatienceS(gate, max(reach.LongestWaitS, s.PatientWaitS()))}
+	return reach.Wait{LeastS: s.Reach.PatienceS(gate, 0), MostS: max(s.longestPongS(gate), s.SiteS(reach.LatestReplyS))}
+}
+
+// longestPongS is the longest round trip that still counts as a gate's answer.
+func (s *Site) longestPongS(gate reach.Gate) float64 {
+	return s.Reach.PatienceS(gate, max(reach.LongestWaitS, s.PatientWaitS()))
 }
 
 // Ponged takes the reply to a ping.
 func (s *Site) Ponged(nowS float64, gate reach.Gate, roundTripS float64) {
+	if roundTripS > s.longestPongS(gate) {
+		s.Reach.PongedLate(roundTripS)
+		return
+	}
 	if s.Isolated() {
 		s.isolatedS = nowS
 	}
