@@ -44,7 +44,7 @@ func TestACrowdedInstanceHasOneNoticeOutAtATime(t *testing.T) {
 			require.Equal(t, fleet.RefusedPrefill, r.refusal(admit.Proposal{PromptTokens: 40_000, Overflow: true, PlanVersion: r.plan.Version}))
 		}
 	}
-	r := busyRig(t, plan.Open, 30)
+	r := busyRig(t, plan.Open, 20)
 	decline(r, 2)
 	assert.False(t, gives(r), "a decline or two is chance")
 	decline(r, 1)
@@ -60,7 +60,7 @@ func TestACrowdedInstanceHasOneNoticeOutAtATime(t *testing.T) {
 	r.nowS += 3
 	assert.False(t, gives(r), "it is no longer crowded")
 
-	closed := busyRig(t, plan.Closed, 30)
+	closed := busyRig(t, plan.Closed, 20)
 	decline(closed, 5)
 	assert.False(t, gives(closed), "a closed instance is to empty")
 }

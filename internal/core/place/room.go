@@ -62,7 +62,7 @@ func (s *Search) lacksRoom(nowS float64, i *instance) bool {
 	if s.needTokens == 0 || s.next == len(sources) {
 		return false
 	}
-	from, shortTokens := sources[s.next], s.needTokens - s.placer.roomTokens(nowS, i)
+	from, shortTokens := sources[s.next], s.needTokens-s.placer.roomTokens(nowS, i)
 	switch {
 	case shortTokens <= 0, from < fromOpening, from == fromAvoided:
 		return false
