@@ -28,8 +28,8 @@ type pool struct {
 	defaultClass fleet.ClassID
 	// all has every instance, and usable those that may take work, in the same order.
 	all, usable []*instance
-	// keepers is nil at a site that does not prepare.
-	keepers   *keepers
+	// prepares is Settings.Prepare.
+	prepares  bool
 	revisions *revisions
 	hardware  []*forecast.Hardware
 	// adapters has the LoRA adapters of each instance that has any.
@@ -45,7 +45,11 @@ type pool struct {
 	overlap   overlap
 	workers   workers
 	long      longPrompts
+	mix       contextMix
+	tier      tierRecord
 	reserve   rest.Reserve
+	// moves are the last plan's.
+	moves forecast.Moves
 	// hostW is the site's power for each accelerator's host.
 	hostW    float64
 	searches searches
@@ -148,4 +152,11 @@ func (p *pool) recentW(i *instance) float64 {
 	}
 	busyShare := min(numeric.Ratio(watts-idleW, i.Hardware.AloneW-idleW), 1)
 	return watts * numeric.Between(p.gains.IdleGain, p.gains.BusyGain, busyShare)
+}
+
+func boolShare(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
 }

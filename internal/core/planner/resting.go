@@ -229,7 +229,7 @@ func (p *Planner) restMachines(nowS float64) []*rest.Machine {
 func (i *instance) neededAwake(nowS float64) bool {
 	p := i.pool
 	return i.cordoned || i.sharing || i.foreignPeak.at(nowS) > 0 || i.serves != nil || p.name == unlisted ||
-		i.Role == plan.Keeper || p.revisions.isCanary(i) || len(p.adapters[i.Slot]) > 0 && len(p.adapters) < len(p.all)
+		p.revisions.isCanary(i) || len(p.adapters[i.Slot]) > 0 && len(p.adapters) < len(p.all)
 }
 
 // rackInstances counts, for each pool, the most instances that losing one rack would take from those that are awake.
