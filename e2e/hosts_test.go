@@ -104,6 +104,7 @@ events:
 	assert.GreaterOrEqual(t, report.Stalls.HostSeconds, (hosts-1)*10, "each host's probe has recorded its seconds")
 	assert.Len(t, report.Phases.Hosts, 5, "every role's time is divided")
 	assert.NotEmpty(t, report.Phases.Requests)
+	assert.True(t, slices.ContainsFunc(report.Phases.Processes, func(use score.RoleUse) bool { return use.Role == "router" && use.Count == 3 && use.MB > 0 }))
 
 	require.NoError(t, os.RemoveAll(in("gathered", "4")))
 	output, code = ebbgate(t, "score", in("gathered"), "--out", in("run"))

@@ -23,7 +23,7 @@ import (
 type drillFlags struct {
 	outDir, policy, hosts              string
 	virtual, quiet, profile, history   bool
-	skipBacklog                        bool
+	skipBacklog, delaySites            bool
 	scale, clockScale, streamMs, tailS float64
 	seed                               uint64
 	routers, machines, randomFaults    int
@@ -61,7 +61,7 @@ With --hosts nothing runs: DIR gets a plan, of which each host plays its part wi
 				return err
 			}
 			if f.hosts != "" {
-				return f.writePlan(s, cmd.OutOrStdout())
+				return f.writePlan(s, nil, cmd.OutOrStdout())
 			}
 			report, err := f.run(cmd.Context(), s, cmd.ErrOrStderr())
 			return printVerdict(cmd.OutOrStdout(), report, err)
@@ -83,9 +83,10 @@ With --hosts nothing runs: DIR gets a plan, of which each host plays its part wi
 		"least time between an engine's chunks of one answer; 0 sends each token alone")
 	flags.BoolVar(&f.quiet, "quiet", false, "show no progress")
 	flags.BoolVar(&f.profile, "pprof", false, "give each node a port for Go's profiler; its log says which")
-	flags.StringVar(&f.hosts, "hosts", "", "a file with a line for each host: its name, its cores, and perhaps its role")
+	flags.StringVar(&f.hosts, "hosts", "", "a file with a line for each host: its name, its cores, perhaps its role and, in a fleet, site/NAME")
 	flags.IntVar(&f.firstPort, "first-port", 7000, "with --hosts, the first port to use; each gate takes three")
 	flags.Float64Var(&f.tailS, "tail-s", 60, "with --hosts, how long answers may run after the last arrival")
+	flags.BoolVar(&f.delaySites, "delay-sites", false, "with --hosts, add a fleet's round_trip_ms to the hosts' own, as when they are all in one place")
 	cmd.MarkFlagsMutuallyExclusive("hosts", "virtual")
 	cmd.AddCommand(newDrillHost())
 	cobra.CheckErr(cmd.MarkFlagRequired("out"))

@@ -51,7 +51,7 @@ func loadFleet(path string, scale float64, seed uint64) (*scenario.MultiSite, er
 }
 
 func (f *drillFlags) runFleet(cmd *cobra.Command, path string) error {
-	for _, flag := range []string{"routers", "machines", "random-faults", "hosts"} {
+	for _, flag := range []string{"routers", "machines", "random-faults"} {
 		if cmd.Flags().Changed(flag) {
 			return fmt.Errorf("--%s: is for one site, and %s is a fleet", flag, path)
 		}
@@ -86,6 +86,9 @@ func (f *drillFlags) runRealFleet(cmd *cobra.Command, m *scenario.MultiSite) err
 	}
 	if err != nil {
 		return err
+	}
+	if f.hosts != "" {
+		return f.writePlan(nil, m, cmd.OutOrStdout())
 	}
 	options := drill.FleetOptions{Plan: m, Options: each, ClockScale: f.clockScale}
 	if !f.quiet {

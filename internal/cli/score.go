@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/score"
 )
 
@@ -19,7 +20,7 @@ func newScore() *cobra.Command {
 		Long: `Merge the record files of one run by time, score it, and write history.jsonl,
 power.csv and report.json. The files come from "ebbgate load --out", "ebbgate sim --log"
 and "ebbgate meter --log"; a drill's history.jsonl holds them all. A folder stands for the
-records that "ebbgate drill host" has left anywhere under it.
+records that "ebbgate drill host" has left anywhere under it. Those of a fleet give a folder for each site.
 
 The other flags name directories of runs on the same traffic to compare with.
 Exits 0 only if every promise held.`,
@@ -28,6 +29,14 @@ Exits 0 only if every promise held.`,
 			comparisons, err := others.read()
 			if err != nil {
 				return err
+			}
+			if fleet, bySite, err := record.FindFleet(paths...); err != nil {
+				return err
+			} else if fleet != nil && comparisons != nil {
+				return errors.New("these are the records of a fleet, and only a site alone can be compared with other runs")
+			} else if fleet != nil {
+				report, err := score.FleetFiles(out, *fleet, bySite)
+				return printFleetVerdict(cmd.OutOrStdout(), report, err)
 			}
 			report, err := score.Files(out, paths...)
 			if err != nil {

@@ -70,7 +70,7 @@ type drill struct {
 	// switchesURL is the simulated facility's, which may be on another host.
 	switchesURL string
 	// fleet is nil for a site alone.
-	fleet *fleetDrill
+	fleet *fleetView
 }
 
 func (d *drill) nowS() float64 { return d.clock.NowS() - d.originS }
@@ -82,6 +82,9 @@ func (d *drill) sleepUntil(ctx context.Context, atS float64) bool {
 // Run runs and scores a drill. If a node crashed of its own accord, it returns both a report and an error.
 func Run(ctx context.Context, options Options) (*score.Report, error) {
 	s := options.Scenario
+	if err := checkInjectable(s.Events...); err != nil {
+		return nil, err
+	}
 	run, clusterOptions, err := prepare(options)
 	if err != nil {
 		return nil, err
@@ -119,9 +122,6 @@ func Run(ctx context.Context, options Options) (*score.Report, error) {
 // prepare describes a site's run, and the cluster for it.
 func prepare(options Options) (run record.Run, cluster local.Options, err error) {
 	options.Placement = cmp.Or(options.Placement, config.Default().Placement)
-	if err := checkInjectable(options.Scenario); err != nil {
-		return run, cluster, err
-	}
 	if run, err = record.Describe(options.Scenario); err != nil {
 		return run, cluster, err
 	}
@@ -224,32 +224,29 @@ func (d *drill) faults() (events []int) {
 	return events
 }
 
+func (d *drill) operator(controllers []string, token string, sink record.Sink) *load.Operator {
+	return &load.Operator{Clock: d.clock, OriginS: d.originS, Sink: sink, Controllers: controllers, Token: token}
+}
+
+func (d *drill) generator(site *local.Manifest) *load.Generator {
+	g := &load.Generator{
+		Clock: d.clock, OriginS: d.originS, Sink: d.sink, Routers: d.routers, Fallbacks: d.fallbacks(), Targets: record.LarkspurTargets(),
+		APIKey: site.APIKey, TenantKeys: site.TenantKeys, ResidencyKeys: map[string]string{},
+	}
+	for residency, secret := range site.ResidencyKeys {
+		g.ResidencyKeys[string(residency)] = secret
+	}
+	return g
+}
+
 // play lasts until the scenario and the last answer have ended. Faults go on for as long.
 func (d *drill) play(ctx context.Context, resourcesPath string) error {
-	operator := &load.Operator{
-		Clock: d.clock, OriginS: d.originS, Sink: d.sink,
-		Controllers: local.URLs(d.cluster.Controllers), Token: d.cluster.OperatorToken,
-	}
-	generator := &load.Generator{
-		Clock: d.clock, OriginS: d.originS, Sink: d.sink,
-		Routers: d.routers, APIKey: d.cluster.APIKey, TenantKeys: d.cluster.TenantKeys, Targets: record.LarkspurTargets(),
-	}
+	site := d.cluster.Manifest()
+	operator, generator := d.operator(local.URLs(d.cluster.Controllers), site.OperatorToken, d.sink), d.generator(&site)
 	all, allCtx := errgroup.WithContext(ctx)
 	besideCtx, finish := context.WithCancel(allCtx)
 	if d.fleet != nil {
-		generator.Fallbacks = d.fallbacks()
-		generator.ResidencyKeys = map[string]string{}
-		for residency, secret := range d.cluster.ResidencyKeys {
-			generator.ResidencyKeys[string(residency)] = secret
-		}
-		d.fleet.playLinks(besideCtx, d, all)
-		area := d.fleet.plan.Sites[d.Location].Area
-		if events, taker := d.fleet.plan.AreaEvents(area); events != nil {
-			all.Go(func() error { operator.WatchParts(besideCtx, area, events); return nil })
-			if taker == d.Location {
-				all.Go(func() error { return operator.CallArea(besideCtx, area, events, d.DurationS) })
-			}
-		}
+		d.operateInFleet(besideCtx, all, operator)
 	}
 	all.Go(func() error { return newInjector(d).run(besideCtx, d.faults()) })
 	all.Go(func() error { return d.sampleResources(besideCtx, resourcesPath) })

@@ -6,14 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ebbgate/ebbgate/internal/base/clock"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
-	"github.com/ebbgate/ebbgate/internal/lab/load"
 	"github.com/ebbgate/ebbgate/internal/lab/local"
 	"github.com/ebbgate/ebbgate/internal/lab/netfault"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
@@ -33,9 +31,9 @@ type FleetOptions struct {
 	WatcherFor   func(site string) record.Sink
 }
 
-// fleetDrill is one run of a fleet. Its sites share a clock and a time 0.
+// fleetDrill is one run of a fleet on one machine.
 type fleetDrill struct {
-	plan    *scenario.MultiSite
+	fleetView
 	sites   []*drill
 	between *netfault.Network
 }
@@ -46,14 +44,14 @@ func RunFleet(ctx context.Context, options FleetOptions) (*score.FleetReport, er
 	if err != nil {
 		return nil, err
 	}
-	siteClock := clock.New(cmp.Or(options.ClockScale, scenarios[0].ClockScale))
-	f := &fleetDrill{plan: options.Plan, between: netfault.New(options.Plan.Seed, siteClock.Real(retransmitS))}
+	if err := shareClock(scenarios, options.ClockScale); err != nil {
+		return nil, err
+	}
+	siteClock := clock.New(scenarios[0].ClockScale)
+	f := &fleetDrill{fleetView: fleetView{plan: options.Plan, scenarios: scenarios}, between: netfault.New(options.Plan.Seed, siteClock.Real(retransmitS))}
 	layout := local.SitesOptions{Dir: filepath.Join(options.OutDir, NodesDir), Network: f.between}
 	runs := make([]record.Run, len(scenarios))
 	for i, s := range scenarios {
-		if s.ClockScale = cmp.Or(options.ClockScale, s.ClockScale); s.ClockScale != siteClock.Scale() {
-			return nil, fmt.Errorf("%s and %s have different clock scales: give one with --clock-scale", scenarios[0].Name, s.Name)
-		}
 		site := local.SiteOptions{Location: fleet.Location{Site: s.Name, Area: f.plan.Sites[i].Area}}
 		options.Scenario = s
 		if runs[i], site.Options, err = prepare(options.Options); err != nil {
@@ -63,11 +61,9 @@ func RunFleet(ctx context.Context, options FleetOptions) (*score.FleetReport, er
 			return nil, err
 		}
 		layout.Sites = append(layout.Sites, site)
-		f.sites = append(f.sites, &drill{Scenario: s, network: site.Network, clock: siteClock, fleet: f})
-		for other := range scenarios {
-			f.between.Apply(&netfault.Rule{From: f.names(i), To: f.names(other), Delay: siteClock.Real(f.plan.RoundTripS(i, other) / 2)})
-		}
+		f.sites = append(f.sites, &drill{Scenario: s, network: site.Network, clock: siteClock, fleet: &f.fleetView})
 	}
+	f.sites[0].delaySites(f.between)
 	clusters, err := local.StartSites(ctx, layout)
 	if err != nil {
 		return nil, err
@@ -89,12 +85,25 @@ func RunFleet(ctx context.Context, options FleetOptions) (*score.FleetReport, er
 	return report, errors.Join(err, crashes)
 }
 
+// shareClock gives all sites one scale, or with 0 checks that theirs are the same.
+func shareClock(scenarios []*scenario.Scenario, scale float64) error {
+	for _, s := range scenarios {
+		if s.ClockScale = cmp.Or(scale, s.ClockScale); s.ClockScale != scenarios[0].ClockScale {
+			return fmt.Errorf("%s and %s have different clock scales: give one with --clock-scale", scenarios[0].Name, s.Name)
+		}
+	}
+	return nil
+}
+
 // localScenarios checks the fleet's size before anything else, since a large one's traffic takes minutes to count.
 func localScenarios(plan *scenario.MultiSite) ([]*scenario.Scenario, error) {
 	scenarios, err := plan.Scenarios()
 	var sizes []scenario.Fleet
 	for _, s := range scenarios {
-		sizes = append(sizes, s.Fleet)
+		sizes, err = append(sizes, s.Fleet), cmp.Or(err, checkInjectable(s.Events...))
+	}
+	for _, link := range plan.Links() {
+		err = cmp.Or(err, checkInjectable(*link.Event))
 	}
 	return scenarios, cmp.Or(err, local.CheckSize(sizes...))
 }
@@ -105,6 +114,7 @@ func (f *fleetDrill) record(ctx context.Context, options FleetOptions, clusters 
 		if d.routers, err = d.routerURLs(ctx); err != nil {
 			return err
 		}
+		f.routers = append(f.routers, d.routers)
 	}
 	start := time.Now()
 	originS := f.sites[0].clock.At(start)
@@ -118,67 +128,7 @@ func (f *fleetDrill) record(ctx context.Context, options FleetOptions, clusters 
 		d.originS, runs[i].Start = originS, start
 		playing.Go(func() error { return d.record(ctx, own, runs[i]) })
 	}
-	return playing.Wait()
-}
-
-func (f *fleetDrill) names(sites ...int) (names []string) {
-	for _, site := range sites {
-		names = append(names, f.plan.Sites[site].Name)
-	}
-	return names
-}
-
-// playLinks plays one site's part of the faults between sites: it records each, and impairs what the site itself sends.
-func (f *fleetDrill) playLinks(ctx context.Context, d *drill, faults *errgroup.Group) {
-	during := func(e *scenario.Event, note func(over bool), rules ...*netfault.Rule) {
-		faults.Go(func() error {
-			if d.sleepUntil(ctx, e.AtS) {
-				note(false)
-				heal := f.between.Apply(rules...)
-				if e.BackAfterS > 0 && d.sleepUntil(ctx, e.AtS+e.BackAfterS) {
-					heal()
-					note(true)
-				}
-			}
-			return nil
-		})
-	}
-	own := f.names(d.Location)
-	for i, link := range f.plan.Links() {
-		fault, struck := record.DescribeLinkFault(f.plan, i, d.Location)
-		if !struck {
-			continue
-		}
-		rule := &netfault.Rule{From: own, To: f.names(link.Across(d.Location)...), Block: link.Cuts(d.Location)}
-		if link.OneWay == "" || (link.OneWay == "out") == slices.Contains(link.Struck, d.Location) {
-			rule.Delay, rule.Loss = d.clock.Real(link.DelayMs/1000), link.Percent/100
-		}
-		during(link.Event, func(over bool) {
-			fault.AtS, fault.Over = link.AtS, over // both ends give the same time, by which the fleet's report lists it once
-			if over {
-				fault.AtS += link.BackAfterS
-			}
-			d.sink.Fault(fault)
-		}, rule)
-	}
-	var all []string
-	for _, site := range f.plan.Sites {
-		all = append(all, site.Name)
-	}
-	for i := range d.Events {
-		if d.Events[i].Outage { // a site with no power closes no connection
-			during(&d.Events[i], func(bool) {}, &netfault.Rule{From: own, To: all, Block: true}, &netfault.Rule{From: all, To: own, Block: true})
-		}
-	}
-}
-
-// fallbacks lists the other sites, nearest first. Clients find out for themselves which are up, and which their keys allow.
-func (d *drill) fallbacks() (list []load.Fallback) {
-	tripS := func(to *drill) float64 { return d.fleet.plan.RoundTripS(d.Location, to.Location) }
-	for _, other := range slices.SortedStableFunc(slices.Values(d.fleet.sites), func(a, b *drill) int { return cmp.Compare(tripS(a), tripS(b)) }) {
-		if other != d {
-			list = append(list, load.Fallback{Site: other.Name, Routers: other.routers})
-		}
-	}
-	return list
+	var links errgroup.Group
+	f.sites[0].impairLinks(ctx, &links, f.between)
+	return errors.Join(playing.Wait(), links.Wait()) // The first Wait ends ctx.
 }

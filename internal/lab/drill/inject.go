@@ -41,8 +41,8 @@ func newInjector(d *drill) *injector {
 }
 
 // checkInjectable refuses the faults that a drill on one machine has no way to cause.
-func checkInjectable(s *scenario.Scenario) error {
-	for _, event := range s.Events {
+func checkInjectable(events ...scenario.Event) error {
+	for _, event := range events {
 		if event.Outside {
 			return fmt.Errorf("the %s at %g s comes from outside, which needs --hosts or --virtual", event.Kind(), event.AtS)
 		}

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
@@ -37,14 +38,19 @@ func (p *part) keepMetrics(ctx context.Context) error {
 	return writeGzip(filepath.Join(p.OutDir, metricsFile), text.Bytes())
 }
 
-// unpackedPath names the folder in which a host works, until its records have been packed.
+// unpacked is what a host keeps in a file from the moment that it knows the start until its records have been packed.
+type unpacked struct {
+	WorkDir string    `json:"work_dir"`
+	Start   time.Time `json:"start"`
+}
+
 func (p *part) unpackedPath() string { return filepath.Join(p.OutDir, "unpacked") }
 
 // salvage packs the records of a run that was cut short. That fails the drill, unless it was the plan.
 func (p *part) salvage(workDir string) error {
 	failure := errors.New("it was killed")
 	for _, outside := range p.plan.Outside {
-		if slices.Contains(outside.Hosts, p.Index) && p.Events[outside.Event].Kind() == scenario.Kill {
+		if slices.Contains(outside.Hosts, p.Index) && outside.Event.Kind() == scenario.Kill {
 			failure = nil
 		}
 	}
@@ -68,7 +74,10 @@ func (p *part) pack(workDir string, failure error) error {
 		}
 		fmt.Fprintf(&logs, "== %s\n%s", strings.TrimSuffix(filepath.Base(path), ".log"), text)
 	}
-	header := record.Header{OriginS: p.originS, Run: &p.plan.Run, Host: &record.Host{Index: p.Index}}
+	header := record.Header{OriginS: p.originS, Run: &p.site.Run, Host: &record.Host{Index: p.Index}}
+	if p.fleet != nil {
+		header.Fleet = new(record.DescribeFleet(p.fleet.plan))
+	}
 	if failure != nil {
 		header.Host.Failure = failure.Error()
 	}
@@ -76,7 +85,7 @@ func (p *part) pack(workDir string, failure error) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(writeGzip(filepath.Join(p.OutDir, logsFile), logs.Bytes()), os.Remove(p.unpackedPath()))
+	return errors.Join(writeGzip(filepath.Join(p.OutDir, logsFile), logs.Bytes()), os.RemoveAll(p.unpackedPath()))
 }
 
 // filled lists the files among a host's logs that match the pattern, and are not empty.

@@ -3,6 +3,7 @@ package drill
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -24,6 +25,9 @@ import (
 // lingerS keeps the nodes up until the last client has hung up, though the hosts' clocks differ.
 const lingerS = 2
 
+// mostNotice bounds how far from now a start may be asked for.
+const mostNotice = time.Hour
+
 // workDirPrefix starts the name of the temporary folder in which a host's nodes run.
 const workDirPrefix = "ebbgate-drill"
 
@@ -31,8 +35,10 @@ const workDirPrefix = "ebbgate-drill"
 type HostOptions struct {
 	PlanDir, OutDir string
 	Index           int
-	// Start is the scenario's time 0, and the same on every host.
-	Start time.Time
+	// Start, if set, is the earliest for the scenario's time 0, and the same on every host. Patience is how long a host
+	// waits for all to be ready, from then or from its own start, whichever is later.
+	Start    time.Time
+	Patience time.Duration
 	// Binary is by default the program that is running, and Build is its version.
 	Binary, Build string
 	// Progress gets a line for each step.
@@ -44,6 +50,7 @@ type part struct {
 	*drill
 	HostOptions
 	plan *Plan
+	site *PlannedSite
 	own  *PlannedHost
 }
 
@@ -57,31 +64,32 @@ func PlayPart(ctx context.Context, options HostOptions) error {
 	if options.Index < 0 || options.Index >= len(plan.Hosts) {
 		return fmt.Errorf("the index is %d, but the plan's hosts are 0 to %d", options.Index, len(plan.Hosts)-1)
 	}
-	s := plan.Scenario
-	p := &part{
-		drill:       &drill{Scenario: s, clock: clock.New(s.ClockScale), originS: float64(options.Start.UnixMilli()) / 1000 * s.ClockScale},
-		HostOptions: options, plan: plan, own: &plan.Hosts[options.Index],
+	p := newPart(plan, options)
+	var left unpacked
+	if text, err := os.ReadFile(p.unpackedPath()); err == nil && json.Unmarshal(text, &left) == nil && time.Now().After(p.Start) {
+		p.startAt(left.Start)
+		return p.salvage(left.WorkDir)
 	}
-	p.network, p.leader = netfault.New(s.Seed, p.clock.Real(retransmitS)), &leaderWatch{}
-	if workDir, err := os.ReadFile(p.unpackedPath()); err == nil && time.Now().After(p.Start) {
-		return p.salvage(string(workDir))
+	if notice := time.Until(p.Start); !p.Start.IsZero() && (notice < -p.Patience || notice > mostNotice) {
+		return fmt.Errorf("the start is in %s by this host's clock, but must be within the next %s", notice.Round(time.Second), mostNotice)
 	}
-	self, err := os.Executable()
-	err = cmp.Or(err, p.checkHost(ctx), os.MkdirAll(options.OutDir, 0o750))
+	stopStarter, err := p.serveStart(ctx)
 	if err != nil {
 		return err
 	}
+	defer stopStarter()
 	workDir, err := os.MkdirTemp("", workDirPrefix)
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(workDir)
-	if err := renameio.WriteFile(p.unpackedPath(), []byte(workDir), 0o600); err != nil {
-		return err
-	}
-	p.cluster, err = local.StartPart(ctx, partDir(options.PlanDir, options.Index), workDir, cmp.Or(options.Binary, self), p.network)
-	if err == nil {
+	if err = p.getReady(ctx, workDir); err == nil {
 		err = p.record(ctx)
+	} else {
+		p.giveUp(ctx, err)
+	}
+	if p.cluster == nil {
+		return err
 	}
 	err = errors.Join(err, p.cluster.Crashes(), p.keepMetrics(ctx))
 	p.cluster.Kill()
@@ -92,29 +100,71 @@ func PlayPart(ctx context.Context, options HostOptions) error {
 	return err
 }
 
-func (p *part) say(format string, args ...any) {
-	fmt.Fprintf(p.Progress, "%5.0f s  host %d (%s): %s\n", p.nowS(), p.Index, p.own.Role, fmt.Sprintf(format, args...))
+func newPart(plan *Plan, options HostOptions) *part {
+	own := &plan.Hosts[options.Index]
+	site := plan.siteOf(own)
+	s := site.Scenario
+	p := &part{HostOptions: options, plan: plan, site: site, own: own, drill: &drill{
+		Scenario: s, clock: clock.New(s.ClockScale), leader: &leaderWatch{}, fleet: plan.fleetView(),
+		routers: local.EndpointURLs(site.Cluster.Routers), switchesURL: site.Cluster.MeterURL,
+	}}
+	p.network = netfault.New(s.Seed, p.clock.Real(retransmitS))
+	if plan.DelaySites {
+		p.delaySites(p.network)
+	}
+	p.startAt(cmp.Or(p.Start, time.Now()))
+	return p
 }
 
-func (p *part) ownRecords() string { return filepath.Join(p.cluster.Dir, "logs", "drill.jsonl") }
+func (p *part) startAt(start time.Time) { p.originS = float64(start.UnixMilli()) / 1000 * p.ClockScale }
+
+// getReady starts this host's nodes, and returns once all hosts are ready and the start is known.
+func (p *part) getReady(ctx context.Context, workDir string) error {
+	self, err := os.Executable()
+	if err = cmp.Or(err, p.checkHost(ctx), os.MkdirAll(p.OutDir, 0o750)); err != nil {
+		return err
+	}
+	if p.cluster, err = local.StartPart(ctx, partDir(p.PlanDir, p.Index), workDir, cmp.Or(p.Binary, self), p.network); err != nil {
+		return err
+	}
+	p.say("started %d processes", len(p.cluster.Processes()))
+	ctx, cancel := context.WithTimeout(ctx, max(time.Until(p.Start), 0)+p.Patience)
+	defer cancel()
+	if err := p.awaitSite(ctx); err != nil {
+		return err
+	}
+	start, err := p.askStarter(ctx, "")
+	if err != nil {
+		return err
+	}
+	p.startAt(start)
+	if late := start.Sub(p.Start); !p.Start.IsZero() && late > 0 {
+		p.say("all are ready, so the run starts at %d, which is %s LATER than was asked", start.Unix(), late.Round(time.Second))
+	} else {
+		p.say("all are ready, and the run starts at %d", start.Unix())
+	}
+	text, err := json.Marshal(unpacked{workDir, start})
+	return cmp.Or(err, renameio.WriteFile(p.unpackedPath(), text, 0o600))
+}
+
+func (p *part) say(format string, args ...any) {
+	fmt.Fprintf(p.Progress, "%5.0f s  host %d (%s): %s\n", p.nowS(), p.Index, p.own.title(), fmt.Sprintf(format, args...))
+}
 
 func (p *part) record(ctx context.Context) error {
-	records, err := record.Create(p.ownRecords(), record.Header{OriginS: p.originS, Run: &p.plan.Run})
+	records, err := record.Create(filepath.Join(p.cluster.Dir, "logs", "drill.jsonl"), record.Header{OriginS: p.originS})
 	if err != nil {
 		return err
 	}
 	p.sink = records
 	if p.own.Role == MeterHost {
-		p.sink = record.Tee{records, &Live{Out: p.Progress, PeriodS: 10}}
+		p.sink = record.Tee{records, &Live{Out: p.Progress, Site: p.own.Site, PeriodS: 10}}
 	}
-	p.say("started %d processes", len(p.cluster.Processes()))
-	err = p.awaitSite(ctx)
-	if err == nil {
-		p.say("ready")
-		err = p.play(ctx)
-	}
-	if ctx.Err() != nil {
+	if err = p.play(ctx); ctx.Err() != nil {
 		err = fmt.Errorf("interrupted at %.0f s", p.nowS())
+	}
+	if stranger := p.network.Stranger(); stranger.IsValid() {
+		err = errors.Join(err, fmt.Errorf("another site called from %s, which is no listed host's address, so the faults between sites missed it", stranger))
 	}
 	return errors.Join(err, records.Close())
 }
@@ -133,18 +183,16 @@ func (p *part) play(ctx context.Context) error {
 			return err
 		})
 	}
-	site := p.plan.Cluster
+	site := &p.site.Cluster
 	operator := func(sink record.Sink) *load.Operator {
-		return &load.Operator{
-			Clock: p.clock, OriginS: p.originS, Sink: sink, Controllers: local.EndpointURLs(site.Controllers), Token: site.OperatorToken,
-		}
+		return p.operator(local.EndpointURLs(site.Controllers), site.OperatorToken, sink)
 	}
 	echoes := &probe{}
 	do(func() error { return echo(until, p.own.Echo) })
 	do(func() error { return echoes.run(until, p.plan.probed(p.Index)) })
 	do(func() error { return p.sampleHost(until, filepath.Join(p.OutDir, HostUsageFile), echoes) })
 	do(func() error { return p.sampleResources(until, filepath.Join(p.OutDir, ResourcesFile)) })
-	if p.switchesURL = site.MeterURL; len(p.own.Faults) > 0 || p.MaySwitch() {
+	if len(p.own.Faults) > 0 || p.MaySwitch() {
 		do(func() error { return newInjector(p.drill).run(until, p.own.Faults) })
 	}
 	for _, outside := range p.plan.Outside {
@@ -158,17 +206,22 @@ func (p *part) play(ctx context.Context) error {
 			return nil
 		})
 	}
+	if p.fleet != nil {
+		p.impairLinks(until, &tasks, p.network)
+	}
 	if p.own.Role == MeterHost {
+		own := operator(p.sink)
+		if p.fleet != nil {
+			p.operateInFleet(until, &tasks, own)
+		}
 		do(func() error {
 			p.sleepUntil(until, 0)
-			return errors.Join(meter.Settle(until, site.MeterURL), operator(p.sink).Play(until, p.Scenario))
+			return errors.Join(meter.Settle(until, site.MeterURL), own.Play(until, p.Scenario))
 		})
 	}
 	for _, shard := range p.own.Shards {
-		generator := &load.Generator{
-			Clock: p.clock, OriginS: p.originS, Sink: p.sink, Shard: shard, Shards: p.plan.Shards, HangUpS: p.plan.EndS,
-			Routers: local.EndpointURLs(site.Routers), APIKey: site.APIKey, TenantKeys: site.TenantKeys, Targets: p.plan.Run.Targets,
-		}
+		generator := p.generator(site)
+		generator.Shard, generator.Shards, generator.HangUpS = shard, p.site.Shards, p.plan.EndS
 		do(func() error { return generator.Play(ctx, p.Scenario) })
 	}
 	<-until.Done()

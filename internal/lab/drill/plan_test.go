@@ -72,9 +72,9 @@ func TestAPlanCarriesItsScenarioAndTimesItsFaults(t *testing.T) {
 	require.NoError(t, err)
 	read, err := readPlan(dir, "this")
 	require.NoError(t, err)
-	run, err := record.Describe(read.Scenario)
+	run, err := record.Describe(read.Sites[0].Scenario)
 	require.NoError(t, err)
-	assert.Equal(t, written.Run.PlannedRequests, run.PlannedRequests)
+	assert.Equal(t, written.Sites[0].Run.PlannedRequests, run.PlannedRequests)
 	for _, host := range read.Hosts {
 		switch host.Role {
 		case ControllerHost:
@@ -98,11 +98,12 @@ func TestAPlanCarriesItsScenarioAndTimesItsFaults(t *testing.T) {
 func TestAPlanRefusesWhatHostsCannotPlay(t *testing.T) {
 	_, _, err := plan(t, "faults/island", hostsOf(t, 5, 1))
 	require.ErrorContains(t, err, "cannot be played on separate hosts")
+	_, _, err = plan(t, "larkspur-peak", hostsOf(t, 3, 1))
+	require.ErrorContains(t, err, "the site has 3 hosts")
 	for text, want := range map[string]string{
-		"a 1\nb eight":      "line 2: write a name",
-		"a 1 gpu":           `the role is "gpu"`,
-		"a 1 gate\nb 1":     "every host a role, or none",
-		"a 1\nb 1\nc 1\n\n": "lists 3 hosts",
+		"a 1\nb eight":  "line 2: write a name",
+		"a 1 gpu":       `the role is "gpu"`,
+		"a 1 gate\nb 1": "every host a role, or none",
 	} {
 		_, err := ReadHosts(strings.NewReader(text))
 		assert.ErrorContains(t, err, want)

@@ -15,16 +15,17 @@ const mostProbed = 8
 
 // probe times datagrams to other hosts' drills and back. No node of Ebbgate's has a part in it.
 type probe struct {
-	mu      sync.Mutex
-	tripsMs []float64
+	mu sync.Mutex
+	// aheadMs has how far this host's clock was ahead of the other, if each way took half of the trip.
+	tripsMs, aheadMs []float64
 }
 
-// probed spreads a host's peers evenly over the others.
+// probed spreads a host's peers evenly over the others of its site, since the way to another site is slow with no stall.
 func (p *Plan) probed(by int) (addresses []string) {
-	others := len(p.Hosts) - 1
-	count := min(others, mostProbed)
+	others := slices.DeleteFunc(slices.Concat(p.Hosts[by+1:], p.Hosts[:by]), func(host PlannedHost) bool { return host.Site != p.Hosts[by].Site })
+	count := min(len(others), mostProbed)
 	for i := range count {
-		addresses = append(addresses, p.Hosts[(by+1+i*others/count)%len(p.Hosts)].Echo)
+		addresses = append(addresses, others[i*len(others)/count].Echo)
 	}
 	return addresses
 }
@@ -52,28 +53,30 @@ func (p *probe) run(ctx context.Context, addresses []string) error {
 }
 
 func (p *probe) read(conn net.Conn, start time.Time) {
-	for reply := make([]byte, pingBytes); ; {
+	for reply := make([]byte, 2*pingBytes); ; {
 		n, err := conn.Read(reply)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
-		if n == pingBytes {
+		if n == len(reply) {
 			trip := time.Since(start) - time.Duration(binary.BigEndian.Uint64(reply))
+			ahead := time.Since(time.Unix(0, int64(binary.BigEndian.Uint64(reply[pingBytes:])))) - trip/2
 			p.mu.Lock()
-			p.tripsMs = append(p.tripsMs, 1000*trip.Seconds())
+			p.tripsMs, p.aheadMs = append(p.tripsMs, 1000*trip.Seconds()), append(p.aheadMs, 1000*ahead.Seconds())
 			p.mu.Unlock()
 		}
 	}
 }
 
-// takeMedianMs is that of the echoes that have come since the last call, or 0. A lost one counts for nothing, so that a partition is no stall.
-func (p *probe) takeMedianMs() float64 {
+// takeMediansMs describes the echoes that have come since the last call, or gives 0. A lost one counts for nothing, so that a partition is no stall.
+func (p *probe) takeMediansMs() (tripMs, aheadMs float64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	trips := p.tripsMs
-	if p.tripsMs = nil; len(trips) == 0 {
-		return 0
+	trips, ahead := p.tripsMs, p.aheadMs
+	if p.tripsMs, p.aheadMs = nil, nil; len(trips) == 0 {
+		return 0, 0
 	}
 	slices.Sort(trips)
-	return trips[len(trips)/2]
+	slices.Sort(ahead)
+	return trips[len(trips)/2], ahead[len(ahead)/2]
 }

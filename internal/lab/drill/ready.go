@@ -20,35 +20,12 @@ import (
 
 // These are in real time.
 const (
-	// leastNotice is the least time from a host's start to the run's.
-	leastNotice = 3 * time.Second
-	mostNotice  = time.Hour
 	lookPeriod  = time.Second
 	lookTimeout = 5 * time.Second
 )
 
-// streamS is several times a usual answer's length, which covers the busiest router's greater share.
-const streamS = 100
-
-// neededFiles is for one of this host's processes. Routers and clients have a connection for each stream.
-func (p *part) neededFiles() int {
-	run := p.plan.Run
-	streams := int(float64(run.PlannedRequests) * min(streamS/run.DurationS, 1))
-	switch p.own.Role {
-	case RouterHost:
-		return p.Fleet.Machines + streams/p.Fleet.Routers
-	case LoadHost:
-		return streams * len(p.own.Shards) / p.plan.Shards
-	}
-	return 0
-}
-
 // checkHost finds what would spoil the run, before anything is started.
 func (p *part) checkHost(ctx context.Context) error {
-	if notice := time.Until(p.Start); notice < leastNotice || notice > mostNotice {
-		return fmt.Errorf("the start is in %s by this host's clock, but must be from %s to %s away",
-			notice.Round(time.Second), leastNotice, mostNotice)
-	}
 	if runtime.NumCPU() < p.own.Cores {
 		return fmt.Errorf("the plan gives %s %d cores, but this host has %d", p.own.Name, p.own.Cores, runtime.NumCPU())
 	}
@@ -64,17 +41,14 @@ func (p *part) checkHost(ctx context.Context) error {
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
 		return err
 	}
-	if needed := p.neededFiles(); limit.Max < uint64(needed) {
-		return fmt.Errorf("a process may open %d files, but needs %d: raise ulimit -n", limit.Max, needed)
+	if limit.Max < uint64(p.own.Files) {
+		return fmt.Errorf("a process may open %d files, but needs %d: raise ulimit -n, or add routers or load hosts", limit.Max, p.own.Files)
 	}
 	return nil
 }
 
-// awaitSite returns once this host's nodes are ready and the site is whole, or fails at the start. Every host
-// looks for itself, so all give up if any node is missing.
+// awaitSite returns once this host's nodes are ready and the site is whole, or fails when ctx ends.
 func (p *part) awaitSite(ctx context.Context) error {
-	ctx, cancel := context.WithDeadline(ctx, p.Start)
-	defer cancel()
 	own, ownCtx := errgroup.WithContext(ctx)
 	for _, process := range p.cluster.Processes() {
 		own.Go(func() error { return process.WaitReady(ownCtx) })
@@ -93,14 +67,14 @@ func (p *part) awaitSite(ctx context.Context) error {
 		}
 		select {
 		case <-ctx.Done():
-			return fmt.Errorf("the site was not ready by the start: %w", reason)
+			return fmt.Errorf("the site was not ready in time: %w", reason)
 		case <-time.After(lookPeriod):
 		}
 	}
 }
 
 func (p *part) lookAtSite(ctx context.Context) error {
-	site := p.plan.Cluster
+	site := p.site.Cluster
 	if _, err := look(ctx, site.MeterURL+"/readyz", ""); err != nil {
 		return err
 	}
@@ -125,6 +99,14 @@ func (p *part) lookAtSite(ctx context.Context) error {
 	return err
 }
 
+// refusal is a reply other than 200.
+type refusal struct {
+	url, text string
+	code      int
+}
+
+func (r *refusal) Error() string { return r.url + ": " + r.text }
+
 func look(ctx context.Context, url, token string) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, lookTimeout)
 	defer cancel()
@@ -141,7 +123,7 @@ func look(ctx context.Context, url, token string) (string, error) {
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
 	if err == nil && response.StatusCode != http.StatusOK {
-		err = fmt.Errorf("%s: %s", url, strings.TrimSpace(string(body)))
+		err = &refusal{url, strings.TrimSpace(string(body)), response.StatusCode}
 	}
 	return string(body), err
 }

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/local"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 )
@@ -34,14 +35,18 @@ type Host struct {
 	Name  string `json:"name"`
 	Cores int    `json:"cores"`
 	Role  Role   `json:"role"`
+	// Site is empty but in a fleet.
+	Site string `json:"site,omitempty"`
 }
+
+func (h *Host) title() string { return strings.TrimSpace(h.Site + " " + string(h.Role)) }
 
 const (
 	maxHosts     = 10_000
 	maxHostCores = 4096
 )
 
-// ReadHosts reads lines of "NAME CORES", or "NAME CORES ROLE". A # starts a comment.
+// ReadHosts reads lines of "NAME CORES", or "NAME CORES ROLE". In a fleet each ends in "site/NAME". A # starts a comment.
 func ReadHosts(text io.Reader) (hosts []Host, err error) {
 	lines := bufio.NewScanner(text)
 	for number := 1; lines.Scan(); number++ {
@@ -50,12 +55,18 @@ func ReadHosts(text io.Reader) (hosts []Host, err error) {
 		if len(fields) == 0 {
 			continue
 		}
-		words := slices.Concat(fields, []string{"", ""})
+		site, inFleet := strings.CutPrefix(fields[len(fields)-1], "site/")
+		if inFleet {
+			fields = fields[:len(fields)-1]
+		} else {
+			site = ""
+		}
+		words := slices.Concat(fields, []string{"", "", ""})
 		cores, _ := strconv.Atoi(words[1])
-		host := Host{Name: words[0], Cores: cores, Role: Role(strings.ToLower(words[2]))}
+		host := Host{Name: words[0], Cores: cores, Role: Role(strings.ToLower(words[2])), Site: site}
 		switch {
 		case len(fields) > 3 || cores < 1 || cores > maxHostCores:
-			return nil, fmt.Errorf("line %d: write a name, its cores and perhaps a role, such as \"gpu-17 8 gate\"", number)
+			return nil, fmt.Errorf("line %d: write a name, its cores, and perhaps a role and a site, such as \"gpu-17 8 gate site/south-1\"", number)
 		case host.Role != "" && !slices.Contains(roles, host.Role):
 			return nil, fmt.Errorf("line %d: the role is %q, but must be one of %q", number, host.Role, roles)
 		case len(hosts) > 0 && (host.Role == "") != (hosts[0].Role == ""):
@@ -65,10 +76,30 @@ func ReadHosts(text io.Reader) (hosts []Host, err error) {
 		}
 		hosts = append(hosts, host)
 	}
-	if len(hosts) < len(roles) {
-		return nil, cmp.Or(lines.Err(), fmt.Errorf("lists %d hosts, but needs one for each of %q", len(hosts), roles))
-	}
 	return hosts, lines.Err()
+}
+
+// checkSites checks that each host is at one of a fleet's sites, or at none if there is no fleet, and that each site has enough.
+func checkSites(hosts []Host, sites []larkspur.Location) error {
+	counts := map[string]int{}
+	for i, host := range hosts {
+		counts[host.Site]++
+		switch {
+		case sites == nil && host.Site != "":
+			return fmt.Errorf("host %d is at site/%s, but the scenario is not a fleet's", i, host.Site)
+		case sites != nil && !slices.ContainsFunc(sites, func(site larkspur.Location) bool { return site.Name == host.Site }):
+			return fmt.Errorf("host %d is at none of the fleet's sites: end its line with one, such as site/%s", i, sites[0].Name)
+		}
+	}
+	if sites == nil {
+		sites = []larkspur.Location{{}}
+	}
+	for _, site := range sites {
+		if count := counts[site.Name]; count < len(roles) {
+			return fmt.Errorf("%s has %d hosts, but needs one for each of %q", cmp.Or(site.Name, "the site"), count, roles)
+		}
+	}
+	return nil
 }
 
 // Of the cores that carry tokens, these shares go to routers and to load, as measured with the kernel's part.

@@ -31,6 +31,7 @@ func (p *part) sampleHost(ctx context.Context, path string, echoes *probe) (err 
 	}
 	defer func() { err = errors.Join(err, records.Close()) }()
 	table := []byte(usageHeading)
+	var processes processMeter
 	for atS := 0.0; ; atS += p.clock.Scale() {
 		lateMs, woke := p.napThroughSecond(ctx, atS)
 		if !woke {
@@ -40,10 +41,12 @@ func (p *part) sampleHost(ctx context.Context, path string, echoes *probe) (err 
 		if err != nil {
 			return err
 		}
-		if echoMs := echoes.takeMedianMs(); atS > 0 {
+		echoMs, clockMs := echoes.takeMediansMs()
+		if uses := processes.read(p); atS > 0 {
 			used := now.since(before)
 			records.Host(record.HostSecond{
 				AtS: p.originS + atS, Host: p.Index, WokeLateMs: math.Round(lateMs), EchoMs: math.Round(10*echoMs) / 10, CPUShares: used.shares(),
+				ClockMs: math.Round(10*clockMs) / 10, Processes: uses,
 			})
 			table = fmt.Appendf(table, "%.0f,%.0f,%.2f,%.2f,%.0f,%.0f,%.0f,%.0f,%.1f\n", atS, lateMs, used[userS]+used[kernelS], used[stolenS],
 				used[segmentsIn], used[segmentsOut], used[retransmitted], used[needlessRetransmits], echoMs)

@@ -2,6 +2,7 @@ package drill
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
@@ -26,7 +27,7 @@ const (
 	silence = 500 * time.Millisecond
 )
 
-// pingBytes is the most of a ping that is sent back.
+// pingBytes is the most of a ping that is sent back. The time follows it.
 const pingBytes = 8
 
 // earlyS is how long before its time a fault from outside is looked for.
@@ -41,7 +42,7 @@ func echo(ctx context.Context, address string) error {
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	for ping := make([]byte, pingBytes); ctx.Err() == nil; {
 		if n, from, err := conn.ReadFrom(ping); err == nil {
-			_, _ = conn.WriteTo(ping[:n], from) // a lost one is the witness's business
+			_, _ = conn.WriteTo(binary.BigEndian.AppendUint64(ping[:n], uint64(time.Now().UnixNano())), from) // a lost one is the witness's business
 		}
 	}
 	return nil
@@ -73,18 +74,18 @@ func ping(ctx context.Context, address string) (*atomic.Int64, error) {
 
 // witness records one fault from outside. It has a file of its own, since it learns of the fault after later records were written.
 func (p *part) witness(ctx context.Context, outside OutsideFault) error {
-	path := filepath.Join(p.cluster.Dir, "logs", fmt.Sprintf("outside-%d.jsonl", outside.Event))
+	path := filepath.Join(p.cluster.Dir, "logs", fmt.Sprintf("outside-%d.jsonl", outside.Fault.ID))
 	records, err := record.Create(path, record.Header{OriginS: p.originS})
 	if err != nil {
 		return err
 	}
-	fault := record.DescribeFault(p.Scenario, outside.Event, outside.Nodes, 0)
+	fault := outside.Fault
 	note := func(atS float64, over bool) {
 		fault.AtS, fault.Over = atS, over
 		records.Fault(fault)
 		p.say("%s %s from outside%s at %.2f s", fault.Kind, fault.Target, map[bool]string{true: ": over"}[over], atS)
 	}
-	switch event := &p.Events[outside.Event]; event.Kind() {
+	switch event := &outside.Event; event.Kind() {
 	case scenario.Kill, scenario.Pause, scenario.Isolate:
 		err = p.watchSilence(ctx, outside, note)
 	default: // its hosts go on answering, so the timetable is all there is
@@ -102,7 +103,7 @@ func (p *part) witness(ctx context.Context, outside OutsideFault) error {
 func (p *part) watchSilence(ctx context.Context, outside OutsideFault, note func(atS float64, over bool)) error {
 	ctx, cancel := context.WithTimeout(ctx, p.clock.Real(p.plan.EndS-p.nowS())) // after that, hosts fall silent by ending
 	defer cancel()
-	event := &p.Events[outside.Event]
+	event := &outside.Event
 	if !p.sleepUntil(ctx, max(event.AtS-earlyS, 0)) {
 		return nil
 	}
@@ -143,7 +144,7 @@ func (p *part) watchSilence(ctx context.Context, outside OutsideFault, note func
 func (p *part) powerOff(ctx context.Context, nodes []scenario.Node) (err error) {
 	for _, node := range nodes {
 		if node.Role == scenario.Machine {
-			err = errors.Join(err, meter.PowerOff(ctx, p.plan.Cluster.MeterURL, local.SimName(node.Index)))
+			err = errors.Join(err, meter.PowerOff(ctx, p.site.Cluster.MeterURL, local.SimName(node.Index)))
 		}
 	}
 	return err

@@ -47,8 +47,11 @@ type Operator struct {
 	preferred    int
 	acknowledged []string
 	// last is the latest command acknowledged on each feed, and under no name on the site.
-	last    map[string]record.Call
-	offerKW float64
+	last map[string]record.Call
+	// offerKW and inForce are from the last status. timeline is to be recorded with the next.
+	offerKW  float64
+	inForce  string
+	timeline *record.Timeline
 }
 
 // body is a command, as it is sent and as it is read back.
@@ -171,7 +174,8 @@ func (o *Operator) sample(ctx context.Context) {
 		if code == http.StatusOK && json.Unmarshal(reply, &status) == nil {
 			status.AtS = o.nowS()
 			o.mu.Lock()
-			o.offerKW = status.AvailableKW
+			o.offerKW, o.inForce = status.AvailableKW, status.CommandID
+			status.Timeline, o.timeline = o.timeline, nil
 			o.mu.Unlock()
 			o.Sink.Status(status)
 			if status.Leader != "" {

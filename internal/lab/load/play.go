@@ -30,6 +30,7 @@ func (o *Operator) Play(ctx context.Context, s *scenario.Scenario) error {
 	during, stop := context.WithTimeout(ctx, o.Clock.Real(s.DurationS-o.nowS()))
 	var watching sync.WaitGroup
 	watching.Go(func() { o.Watch(during) })
+	watching.Go(func() { o.watchTimeline(during) })
 	defer watching.Wait()
 	defer stop()
 

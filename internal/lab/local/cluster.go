@@ -98,7 +98,7 @@ type Cluster struct {
 	// site is the config, once the cluster has been laid out.
 	site *config.Config
 	// spread is set while a cluster for separate hosts is laid out.
-	spread *Spread
+	spread *seating
 	ports  ports
 	lock   *os.File
 
@@ -205,7 +205,7 @@ func (c *Cluster) launch(ctx context.Context) error {
 			return err
 		}
 	}
-	return writeJSON(filepath.Join(c.Dir, ManifestFile), c.manifest())
+	return writeJSON(filepath.Join(c.Dir, ManifestFile), c.Manifest())
 }
 
 func startAll(ctx context.Context, processes []*Process) error {

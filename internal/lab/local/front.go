@@ -19,5 +19,5 @@ func (c *Cluster) FrontRouter(ctx context.Context, index int) (string, error) {
 		c.options.Network.Proxy(c.proxyCtx, listener, router.Name, strings.TrimPrefix(router.URL, "http://"))
 	})
 	router.frontURL = "http://" + listener.Addr().String()
-	return router.frontURL, writeJSON(filepath.Join(c.Dir, ManifestFile), c.manifest())
+	return router.frontURL, writeJSON(filepath.Join(c.Dir, ManifestFile), c.Manifest())
 }

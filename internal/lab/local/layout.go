@@ -120,6 +120,9 @@ func (l *layout) siteNode(role pki.Role, index, count int) *Process {
 
 // join returns the address by which the site's network, and the one between sites, know a node. It has none if there is neither.
 func (l *layout) join(p *Process) (source netip.Addr) {
+	if l.spread != nil {
+		return l.spread.source(p.Name)
+	}
 	if l.options.Network != nil {
 		source = l.options.Network.Join(p.Name)
 	}
@@ -154,7 +157,10 @@ func (l *layout) peerPort(p *Process) string {
 		return ""
 	}
 	address := l.port(p.Name + "/peer")
-	p.flag("peer-listen", address)
+	p.flag("peer-listen", ListenAt(address))
+	if l.spread != nil {
+		return l.spread.frontPeer(l.Site, p.Name, address)
+	}
 	return l.proxy(l.member.network, l.Site, p, "peer", address)
 }
 

@@ -46,7 +46,8 @@ func EndpointURLs(endpoints []Endpoint) []string {
 	return each(endpoints, func(e Endpoint) string { return e.URL })
 }
 
-func (c *Cluster) manifest() Manifest {
+// Manifest describes the cluster as it is now.
+func (c *Cluster) Manifest() Manifest {
 	endpoint := func(p *Process) Endpoint { return Endpoint{URL: cmp.Or(p.frontURL, p.URL), PID: p.PID(), Name: p.Name} }
 	return Manifest{
 		Routers:     each(c.Routers, endpoint),

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,6 +19,8 @@ const partFile = "commands.json"
 type part struct {
 	Processes []command `json:"processes"`
 	Proxies   []proxy   `json:"proxies,omitempty"`
+	// Callers has the site of each host, by name or address, that may call a proxy with no From.
+	Callers map[string]string `json:"callers,omitempty"`
 }
 
 type command struct {
@@ -40,6 +43,9 @@ type proxy struct {
 func StartPart(ctx context.Context, dir, workDir, binary string, network *netfault.Network) (*Cluster, error) {
 	c := &Cluster{Dir: workDir, options: Options{Binary: binary}}
 	c.proxyCtx, c.stopProxies = context.WithCancel(context.WithoutCancel(ctx))
+	if err := os.Mkdir(filepath.Join(workDir, "logs"), 0o700); err != nil {
+		return c, err
+	}
 	text, err := os.ReadFile(filepath.Join(dir, partFile))
 	if err != nil {
 		return c, err
@@ -51,8 +57,14 @@ func StartPart(ctx context.Context, dir, workDir, binary string, network *netfau
 	if err := os.CopyFS(workDir, os.DirFS(dir)); err != nil {
 		return c, err
 	}
-	if err := os.Mkdir(filepath.Join(workDir, "logs"), 0o700); err != nil {
-		return c, err
+	for host, site := range own.Callers {
+		addresses, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+		if err != nil {
+			return c, err
+		}
+		for _, address := range addresses {
+			network.Know(site, address.Unmap())
+		}
 	}
 	for _, p := range own.Proxies {
 		listener, err := node.Listen(ctx, "proxy", p.Listen)

@@ -1,6 +1,7 @@
 package local
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -91,10 +92,8 @@ func (s *Sites) start(ctx context.Context, options SitesOptions) error {
 	}
 	saved.Sites = nil
 	var sizes []scenario.Fleet
-	var tenants []string
 	for _, site := range options.Sites {
 		saved.Sites, sizes = append(saved.Sites, site.Location), append(sizes, site.Fleet)
-		tenants = append(tenants, site.Tenants...)
 		if err := pki.CheckName(site.Site); err != nil {
 			return err
 		}
@@ -102,9 +101,7 @@ func (s *Sites) start(ctx context.Context, options SitesOptions) error {
 	if err := CheckSize(sizes...); err != nil {
 		return err
 	}
-	var entries []config.Peer
-	slices.Sort(tenants)
-	tenants = slices.Compact(tenants)
+	tenants := allTenants(options.Sites)
 	for at, site := range options.Sites {
 		if site.Network != nil {
 			site.Network.Subnet = 1 + at
@@ -116,35 +113,48 @@ func (s *Sites) start(ctx context.Context, options SitesOptions) error {
 			return err
 		}
 		c.member, c.Location, *s = &membership{options.Network, saved.Secrets}, site.Location, append(*s, c)
-		entry, err := c.prepareAsPeer()
-		if err != nil {
+		if err := c.prepare(); err != nil {
 			return err
 		}
-		entries = append(entries, entry)
 	}
-	if err := writeJSON(filepath.Join(options.Dir, sitesFile), saved); err != nil {
+	if err := cmp.Or(s.introduce(), writeJSON(filepath.Join(options.Dir, sitesFile), saved)); err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	for at, c := range *s {
-		c.site.Peers = slices.Delete(slices.Clone(entries), at, at+1)
+	for _, c := range *s {
 		group.Go(func() error { return c.launch(ctx) })
 	}
 	return group.Wait()
 }
 
-// prepareAsPeer lays out a site, and returns the entry by which the others know it. They may all give it commands.
-func (c *Cluster) prepareAsPeer() (config.Peer, error) {
-	if err := c.prepare(); err != nil {
-		return config.Peer{}, err
+// allTenants names the keys of every site's traffic, since each site has them all.
+func allTenants(sites []SiteOptions) (tenants []string) {
+	for _, site := range sites {
+		tenants = append(tenants, site.Tenants...)
 	}
-	pin, err := pki.ReadPin(filepath.Join(c.Dir, c.site.Certificates))
-	if err != nil {
-		return config.Peer{}, err
+	slices.Sort(tenants)
+	return slices.Compact(tenants)
+}
+
+// introduce makes sites that have been laid out each other's peers. They may all give each other commands.
+func (s Sites) introduce() error {
+	var entries []config.Peer
+	for _, c := range s {
+		pin, err := pki.ReadPin(filepath.Join(c.Dir, c.site.Certificates))
+		if err != nil {
+			return err
+		}
+		entry, err := c.site.AsPeer(pin)
+		if err != nil {
+			return err
+		}
+		entry.MayCommand = true
+		entries = append(entries, entry)
 	}
-	entry, err := c.site.AsPeer(pin)
-	entry.MayCommand = true
-	return entry, err
+	for at, c := range s {
+		c.site.Peers = slices.Delete(slices.Clone(entries), at, at+1)
+	}
+	return nil
 }
 
 // share gives a key the secret that it has at the other sites, if it has one there yet.

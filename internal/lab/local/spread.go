@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -34,10 +35,30 @@ func SimName(machine int) string { return fmt.Sprint("sim-", machine) }
 type Spread struct {
 	// Hosts are the names by which they reach each other.
 	Hosts []string
-	// Seats has each node and the meter, by name. A simulator sits with its gate, and the hook with the meter.
-	Seats map[string]Seat
 	// NextPort counts up. No two hosts use the same port, so any of them can be one machine.
 	NextPort int
+	// ProxyPeers puts a proxy before each listener for other sites. It knows its own site and its callers' by their names.
+	ProxyPeers bool
+}
+
+// SpreadSite is one site of a Spread. It has no Location unless it is one of a fleet's.
+type SpreadSite struct {
+	SiteOptions
+	// Hosts are its own among the Spread's, with a node or not.
+	Hosts []int
+	// Seats has each node and the meter, by name. A simulator sits with its gate, and the hook with the meter.
+	Seats map[string]Seat
+}
+
+// seating is a site's share of a Spread, while the site is laid out.
+type seating struct {
+	*Spread
+	hosts []int
+	seats map[string]Seat
+	// position is the site's in its fleet.
+	position int
+	// peerProxies are by the node that each stands before.
+	peerProxies map[string]proxy
 }
 
 // Seat is one node's place.
@@ -47,15 +68,15 @@ type Seat struct {
 	Proxied bool
 }
 
-func (s *Spread) seat(process string) Seat {
+func (s *seating) seat(process string) Seat {
 	if process == HookName {
 		process = MeterName
 	}
-	return s.Seats[strings.Replace(process, "sim-", "gate-", 1)]
+	return s.seats[strings.Replace(process, "sim-", "gate-", 1)]
 }
 
 // address takes a port for a use such as "gate-3/link".
-func (s *Spread) address(use string) string {
+func (s *seating) address(use string) string {
 	process, listener, _ := strings.Cut(use, "/")
 	host := s.Hosts[s.seat(process).Host]
 	onMachine := strings.HasPrefix(process, "sim-") || strings.HasPrefix(process, "gate-")
@@ -66,42 +87,102 @@ func (s *Spread) address(use string) string {
 	return net.JoinHostPort(host, strconv.Itoa(s.NextPort-1))
 }
 
+func isLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
+
+// source is the address from which a node must call, or none if its host's own will tell its site. Hosts on loopback all have the same.
+func (s *seating) source(process string) netip.Addr {
+	if !s.ProxyPeers || !isLoopback(s.Hosts[s.seat(process).Host]) {
+		return netip.Addr{}
+	}
+	return netip.AddrFrom4([4]byte{127, byte(1 + s.position), 0, 1})
+}
+
+// frontPeer returns the address at which other sites reach a node that listens for them at address.
+func (s *seating) frontPeer(site, process, address string) string {
+	if !s.ProxyPeers {
+		return address
+	}
+	front := s.address(process + "/peer/proxy")
+	s.peerProxies[process] = proxy{To: site, Listen: ListenAt(front), Target: address}
+	return front
+}
+
 // ListenAt is where to listen so as to be reached at address. A host may know its own name as a loopback address.
 func ListenAt(address string) string {
 	host, port, _ := net.SplitHostPort(address)
-	if host == "localhost" || net.ParseIP(host).IsLoopback() {
+	if isLoopback(host) {
 		return address
 	}
 	return net.JoinHostPort("0.0.0.0", port)
 }
 
-// WriteParts lays out a cluster and starts nothing. Host i gets the folder partDir(i), for OpenPart: its
-// config, its nodes' certificates and their commands. Options.Dir is only for work in progress.
-func WriteParts(options Options, spread *Spread, partDir func(host int) string) (Manifest, error) {
-	c := &Cluster{Dir: options.Dir, ConfigPath: filepath.Join(options.Dir, config.FileName), options: options, spread: spread}
-	if err := c.writeCredentials(&state{}); err != nil {
-		return Manifest{}, err
-	}
-	site, err := c.layOut()
-	if err != nil {
-		return Manifest{}, err
-	}
-	byHost := make([][]*Process, len(spread.Hosts))
-	for _, p := range c.Processes() {
-		byHost[spread.seat(p.Name).Host] = append(byHost[spread.seat(p.Name).Host], p)
-	}
-	for host, processes := range byHost {
-		if err := c.writePart(partDir(host), *site, processes); err != nil {
-			return Manifest{}, err
+// WriteParts lays out a site or a fleet, and starts nothing. Host i gets the folder partDir(i), for StartPart: its
+// config, its nodes' certificates and their commands. workDir is only for work in progress.
+func WriteParts(workDir string, sites []SpreadSite, spread *Spread, partDir func(host int) string) (manifests []Manifest, err error) {
+	var clusters Sites
+	member, tenants := &membership{secrets: map[string]string{}}, allTenants(each(sites, func(site SpreadSite) SiteOptions { return site.SiteOptions }))
+	for at, site := range sites {
+		dir := filepath.Join(workDir, site.Site)
+		c := &Cluster{Location: site.Location, Dir: dir, ConfigPath: filepath.Join(dir, config.FileName), options: site.Options}
+		c.spread = &seating{Spread: spread, hosts: site.Hosts, seats: site.Seats, position: at, peerProxies: map[string]proxy{}}
+		if c.Site != "" {
+			c.member, c.options.Tenants = member, tenants
 		}
+		if err := cmp.Or(os.MkdirAll(dir, 0o700), c.writeCredentials(&state{})); err != nil {
+			return nil, err
+		}
+		if c.site, err = c.layOut(); err != nil {
+			return nil, err
+		}
+		clusters = append(clusters, c)
+	}
+	callers, err := clusters.callers()
+	if sites[0].Site != "" {
+		err = cmp.Or(err, clusters.introduce())
+	}
+	for _, c := range clusters {
+		err, manifests = cmp.Or(err, c.writeParts(partDir, callers)), append(manifests, c.Manifest())
 	}
 	if last := spread.NextPort - 1; last > 65535 {
-		return Manifest{}, fmt.Errorf("the nodes need ports up to %d: choose a lower first port", last)
+		return nil, fmt.Errorf("the nodes need ports up to %d: choose a lower first port", last)
 	}
-	return c.manifest(), nil
+	return manifests, err
 }
 
-func (c *Cluster) writePart(dir string, site config.Config, processes []*Process) error {
+// callers maps each name or address from which a proxy between sites may be called to that caller's site.
+func (s Sites) callers() (map[string]string, error) {
+	sites := map[string]string{}
+	for _, c := range s {
+		for node := range c.spread.peerProxies {
+			host := c.spread.Hosts[c.spread.seat(node).Host]
+			if source := c.spread.source(node); source.IsValid() {
+				host = source.String()
+			}
+			if other := sites[host]; other != "" && other != c.Site {
+				return nil, fmt.Errorf("%s has routers or controllers of both %s and %s, so the links between those cannot be impaired", host, other, c.Site)
+			}
+			sites[host] = c.Site
+		}
+	}
+	return sites, nil
+}
+
+func (c *Cluster) writeParts(partDir func(host int) string, callers map[string]string) (err error) {
+	byHost := map[int][]*Process{}
+	for _, host := range c.spread.hosts {
+		byHost[host] = nil
+	}
+	for _, p := range c.Processes() {
+		host := c.spread.seat(p.Name).Host
+		byHost[host] = append(byHost[host], p)
+	}
+	for host, processes := range byHost {
+		err = cmp.Or(err, c.writePart(partDir(host), *c.site, processes, callers))
+	}
+	return err
+}
+
+func (c *Cluster) writePart(dir string, site config.Config, processes []*Process, callers map[string]string) error {
 	const heading = "One host's part of a drill."
 	if err := os.MkdirAll(filepath.Join(dir, site.Certificates), 0o700); err != nil {
 		return err
@@ -136,7 +217,10 @@ func (c *Cluster) writePart(dir string, site config.Config, processes []*Process
 		err = cmp.Or(err, os.Link(filepath.Join(c.Dir, name), filepath.Join(dir, name)))
 	}
 	for i, p := range own.Processes {
-		if !c.spread.Seats[p.Name].Proxied {
+		if front, proxied := c.spread.peerProxies[p.Name]; proxied {
+			own.Proxies, own.Callers = append(own.Proxies, front), callers
+		}
+		if !c.spread.seats[p.Name].Proxied {
 			continue
 		}
 		for _, controller := range site.Controllers {

@@ -58,7 +58,9 @@ type Network struct {
 
 	mu      sync.RWMutex
 	sources map[netip.Addr]string
-	rules   []*Rule
+	// stranger is the last address that called and had no name.
+	stranger netip.Addr
+	rules    []*Rule
 	// changed is closed, and replaced, whenever the rules change.
 	changed chan struct{}
 
@@ -114,12 +116,20 @@ func (n *Network) change(edit func()) {
 }
 
 func (n *Network) nameOf(source netip.Addr) string {
-	n.mu.RLock()
-	defer n.mu.RUnlock()
+	n.mu.Lock()
+	defer n.mu.Unlock()
 	if name, known := n.sources[source]; known {
 		return name
 	}
+	n.stranger = source
 	return Outsider
+}
+
+// Stranger is an address whose call was taken for an Outsider's, if there has been any.
+func (n *Network) Stranger() netip.Addr {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	return n.stranger
 }
 
 // condition is the sum of the rules on one direction of one link.

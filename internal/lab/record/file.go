@@ -26,8 +26,9 @@ type Header struct {
 	OriginS float64 `json:"origin_s"`
 	// Run is set in at least one of a run's files. That file's time 0 is the run's start.
 	Run *Run `json:"run,omitempty"`
-	// Host is set in a HostFile.
-	Host *Host `json:"host,omitempty"`
+	// Host is set in a HostFile, and Fleet too if the host is a fleet's.
+	Host  *Host  `json:"host,omitempty"`
+	Fleet *Fleet `json:"fleet,omitempty"`
 }
 
 // line is one line of a record file. Exactly one field is set.

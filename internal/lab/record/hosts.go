@@ -1,7 +1,7 @@
 package record
 
 import (
-	"compress/gzip"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,10 +10,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 )
 
 // HostFile is all that one host of a drill on separate machines recorded.
-const HostFile = "records.jsonl.gz"
+const HostFile = "records.columns"
 
 // Host says whose a HostFile is.
 type Host struct {
@@ -23,8 +25,9 @@ type Host struct {
 
 // Seats says what runs on each host of a drill on separate machines.
 type Seats struct {
-	// Roles has each host's.
+	// Roles and Cores have each host's. In a fleet, another site's host has neither.
 	Roles []string `json:"roles"`
+	Cores []int    `json:"cores,omitempty"`
 	// These have the host of each router, of each machine's gate and engines, and of each load generator.
 	Routers  []int `json:"routers"`
 	Machines []int `json:"machines"`
@@ -38,7 +41,20 @@ type HostSecond struct {
 	// WokeLateMs is the most that a timer slipped, and EchoMs the median round trip of a datagram to other hosts. Both are in real time.
 	WokeLateMs float64 `json:"woke_late_ms"`
 	EchoMs     float64 `json:"echo_ms"`
+	// ClockMs is how far its clock was ahead of theirs, at the median.
+	ClockMs float64 `json:"clock_ms,omitempty"`
 	CPUShares
+	Processes []ProcessUse `json:"processes,omitempty"`
+}
+
+// ProcessUse sums the CPU and the resident memory of some processes that have one role.
+type ProcessUse struct {
+	Role         string  `json:"role"`
+	Count        int     `json:"count"`
+	Cores        float64 `json:"cores"`
+	MB           float64 `json:"mb"`
+	BusiestCores float64 `json:"busiest_cores"`
+	LargestMB    float64 `json:"largest_mb"`
 }
 
 // CPUShares divide the time of a host's cores. Kernel includes sending and interrupts, Disk is idle time spent waiting for one,
@@ -71,6 +87,36 @@ func Find(paths ...string) (found []string, err error) {
 	return found, nil
 }
 
+// FindFleet sorts the HostFiles of a fleet by site, in the fleet's order. It returns no Fleet for the records of a site alone.
+func FindFleet(paths ...string) (fleet *Fleet, bySite [][]string, err error) {
+	if paths, err = Find(paths...); err != nil {
+		return nil, nil, err
+	}
+	var sites []larkspur.Location
+	for _, path := range paths {
+		s, err := openSource(path)
+		if err != nil {
+			return nil, nil, err
+		}
+		_ = s.file.Close() // only read
+		switch header := s.header; {
+		case header.Fleet == nil && fleet == nil:
+			return nil, nil, nil
+		case header.Fleet == nil || header.Run == nil || fleet != nil && !slices.Equal(header.Run.Sites, sites):
+			return nil, nil, fmt.Errorf("%s is not of the same fleet as %s", path, paths[0])
+		case fleet == nil:
+			fleet, sites, bySite = header.Fleet, header.Run.Sites, make([][]string, len(header.Run.Sites))
+		}
+		if at := slices.Index(sites, s.header.Run.Here()); at >= 0 {
+			bySite[at] = append(bySite[at], path)
+		}
+	}
+	if at := slices.IndexFunc(bySite, func(paths []string) bool { return paths == nil }); at >= 0 {
+		return nil, nil, fmt.Errorf("no host of site %s left records", sites[at].Name)
+	}
+	return fleet, bySite, nil
+}
+
 // CheckHosts says which hosts of the run failed, are missing, or belong to another run. A merged history has none.
 func (f *Files) CheckHosts() error {
 	const mostNamed = 10
@@ -90,8 +136,8 @@ func (f *Files) CheckHosts() error {
 		}
 		seen[s.header.Host.Index] = true
 	}
-	for index := range f.Header.Run.Hosts {
-		if len(seen) > 0 && !seen[index] {
+	for index, role := range cmp.Or(f.Header.Run.Seats, &Seats{}).Roles {
+		if len(seen) > 0 && role != "" && !seen[index] {
 			problems = slices.Insert(problems, 0, fmt.Errorf("host %d left no records", index))
 		}
 	}
@@ -116,7 +162,7 @@ func Pack(path string, header Header, paths []string) error {
 	if err != nil {
 		return err
 	}
-	packed := gzip.NewWriter(file)
+	packed := &columnWriter{out: file}
 	w, err := start(&Writer{file: packed, out: packed, encoder: json.NewEncoder(packed)}, header)
 	if err == nil {
 		err = errors.Join(files.Replay(rounded{w}), w.Close())
@@ -128,7 +174,6 @@ func Pack(path string, header Header, paths []string) error {
 type rounded struct{ Sink }
 
 func roundUp(timesS ...*float64) {
-	const stepsPerS = 10_000
 	for _, timeS := range timesS {
 		*timeS = math.Ceil(*timeS*stepsPerS) / stepsPerS
 	}

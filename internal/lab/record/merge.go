@@ -10,6 +10,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+
+	"github.com/fxamacker/cbor/v2"
 )
 
 // maxLineBytes fits a fault that lists every instance of ten Larkspurs.
@@ -99,7 +101,10 @@ func openSource(path string) (*source, error) {
 		return nil, err
 	}
 	var text io.Reader = file
-	if filepath.Ext(path) == ".gz" {
+	switch filepath.Ext(path) {
+	case filepath.Ext(HostFile):
+		text = &columnReader{blocks: cbor.NewDecoder(file)}
+	case ".gz":
 		text, err = gzip.NewReader(file)
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())

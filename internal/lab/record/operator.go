@@ -78,6 +78,8 @@ type Status struct {
 	Limits        []Limit  `json:"limits,omitempty"`
 	Ramp          Ramp     `json:"ramp,omitzero"`
 	Peers         []Peer   `json:"peers,omitempty"`
+	// Timeline is that of the command in force, whenever the operator has read a new one.
+	Timeline *Timeline `json:"timeline,omitempty"`
 }
 
 // Ramp is what status says of the limit on how fast the site's power may rise.

@@ -76,7 +76,7 @@ func (e *FleetEvent) at(m *MultiSite, i int) (event Event, happens bool) {
 	case e.Area != "":
 		return e.partAt(m, i), e.Area == site.Area
 	default:
-		outage := Event{AtS: e.AtS, Kill: Targets{"all"}, Outage: true, BackAfterS: e.BackAfterS}
+		outage := Event{AtS: e.AtS, Kill: Targets{"all"}, Outage: true, Outside: e.Outside, BackAfterS: e.BackAfterS}
 		return outage, slices.Contains(m.sitesNamed(e.Kill), i)
 	}
 }

@@ -267,6 +267,14 @@ func (f *FleetReport) Summary() string {
 	for _, area := range f.Areas {
 		p.steps("Area "+area.Name, area.Steps)
 	}
+	for _, site := range f.Sites {
+		if r := site.Report; r.Run.Hosts > 0 {
+			p.line("\nThe hosts of %s", site.Name)
+			p.stalls(r.Stalls)
+			p.searches(r.Searches)
+			p.phases(r.Phases)
+		}
+	}
 	p.verdict(f.Misses, f.Violations)
 	return p.String()
 }

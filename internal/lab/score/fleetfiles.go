@@ -14,6 +14,7 @@ func FleetFiles(outDir string, run record.Fleet, paths [][]string) (report *Flee
 	var sites []*record.Files
 	var scorers []*Scorer
 	var histories, routers []record.Sink
+	probed := map[string]*hosts{}
 	for index := range paths {
 		files, openErr := record.Open(paths[index]...)
 		if openErr != nil {
@@ -30,6 +31,13 @@ func FleetFiles(outDir string, run record.Fleet, paths [][]string) (report *Flee
 		}
 		defer func() { err = errors.Join(err, history.Close()) }()
 		sites, scorers = append(sites, files), append(scorers, New(*files.Header.Run))
+		if err := files.CheckHosts(); err != nil {
+			scorers[index].found.add(InvalidRun, "%v", err)
+		}
+		if files.Header.OriginS != sites[0].Header.OriginS {
+			scorers[index].found.add(InvalidRun, "it had another start than site %s", sites[0].Header.Run.Site)
+		}
+		probed[files.Header.Run.Site], scorers[index].requests.hosts.abroad = scorers[index].requests.hosts, probed
 		histories = append(histories, record.Tee{scorers[index], history})
 		routers = append(routers, record.Router{
 			Sink: histories[index], Run: files.Header.Run, Index: index, Pass: func(to int, write func(record.Sink)) { write(histories[to]) },

@@ -3,6 +3,7 @@ package score
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"sort"
 
@@ -28,6 +29,8 @@ type Stalls struct {
 	// BusiestHost was busy for BusiestShare of its time.
 	BusiestHost  int     `json:"busiest_host"`
 	BusiestShare float64 `json:"busiest_share"`
+	// WorstClockMs is the most that a host's clock was off the others', at its median.
+	WorstClockMs float64 `json:"worst_clock_ms"`
 	// Judges is set if both shares are low enough. Only then are those late requests counted apart, and left out of Requests.Late.
 	Judges bool `json:"judges"`
 }
@@ -37,6 +40,8 @@ type RoleTime struct {
 	Role  string `json:"role"`
 	Hosts int    `json:"hosts"`
 	record.CPUShares
+	// BusyCores sums those that were computing or in the kernel.
+	BusyCores float64 `json:"busy_cores"`
 }
 
 // hosts keeps what their probes recorded.
@@ -44,6 +49,9 @@ type hosts struct {
 	run *record.Run
 	// seconds and stalled are by host, in order of time.
 	seconds, stalled map[int][]record.HostSecond
+
+	// abroad has the same for each site of the fleet, by name, if they are scored together.
+	abroad map[string]*hosts
 
 	punctual, punctualOnStalls int
 	// excused would each count a late request that met a stall.
@@ -65,15 +73,20 @@ func (h *hosts) stalledIn(host int, fromS, toS float64) bool {
 }
 
 // met reports whether a request's generator, routers or machines were on a stalled host, between its sending and untilS.
+// No record says which of another site's routers it passed.
 func (h *hosts) met(r *record.Request, runs []engineRun, untilS float64) bool {
 	seats := h.run.Seats
-	stalled := func(hostOf []int, index int) bool {
-		return index >= 0 && index < len(hostOf) && h.stalledIn(hostOf[index], r.SentS, untilS)
+	stalled := func(at *hosts, hostOf []int, index int) bool {
+		return index >= 0 && index < len(hostOf) && at.stalledIn(hostOf[index], r.SentS, untilS)
 	}
-	return stalled(seats.Shards, r.Shard) || stalled(seats.Routers, r.Router) ||
-		slices.ContainsFunc(r.Retries, func(router int) bool { return stalled(seats.Routers, router) }) ||
+	return stalled(h, seats.Shards, r.Shard) || stalled(h, seats.Routers, r.Router) ||
+		slices.ContainsFunc(r.Retries, func(router int) bool { return stalled(h, seats.Routers, router) }) ||
 		slices.ContainsFunc(runs, func(run engineRun) bool {
-			return run.Site == "" && stalled(seats.Machines, h.run.Fleet().MachineOf(run.Pool, run.Index))
+			at := h
+			if run.Site != "" {
+				at = h.abroad[run.Site]
+			}
+			return at != nil && at.run.Seats != nil && stalled(at, at.run.Seats.Machines, at.run.Fleet().MachineOf(run.Pool, run.Index))
 		})
 }
 
@@ -113,6 +126,8 @@ func (h *hosts) finish() *Stalls {
 		if len(h.stalled[host]) > len(h.stalled[s.WorstHost]) {
 			s.WorstHost = host
 		}
+		byClock := slices.SortedFunc(slices.Values(h.seconds[host]), func(a, b record.HostSecond) int { return cmp.Compare(a.ClockMs, b.ClockMs) })
+		s.WorstClockMs = max(s.WorstClockMs, math.Abs(byClock[len(byClock)/2].ClockMs))
 		if mean := meanShares(h.seconds[host]); mean.User+mean.Kernel > s.BusiestShare {
 			s.BusiestHost, s.BusiestShare = host, mean.User+mean.Kernel
 		}
@@ -139,17 +154,21 @@ func (h *hosts) timeByRole(fromS, toS float64) (times []RoleTime) {
 	if h.run.Seats == nil {
 		return nil
 	}
-	seconds, counts := map[string][]record.HostSecond{}, map[string]int{}
+	seconds, counts, busy := map[string][]record.HostSecond{}, map[string]int{}, map[string]float64{}
 	for host, role := range h.run.Seats.Roles {
 		counts[role]++
+		before := len(seconds[role])
 		for _, second := range h.seconds[host] {
 			if second.AtS > fromS && second.AtS-h.run.ClockScale < toS {
 				seconds[role] = append(seconds[role], second)
 			}
 		}
+		if mean := meanShares(seconds[role][before:]); host < len(h.run.Seats.Cores) {
+			busy[role] += (mean.User + mean.Kernel) * float64(h.run.Seats.Cores[host])
+		}
 	}
 	for role, own := range seconds {
-		times = append(times, RoleTime{Role: role, Hosts: counts[role], CPUShares: meanShares(own)})
+		times = append(times, RoleTime{Role: role, Hosts: counts[role], CPUShares: meanShares(own), BusyCores: busy[role]})
 	}
 	slices.SortFunc(times, func(a, b RoleTime) int { return cmp.Compare(a.Role, b.Role) })
 	return times
@@ -159,6 +178,7 @@ func (p *page) stalls(s *Stalls) {
 	if s == nil {
 		return
 	}
+	p.line("Clocks    of the hosts were within %.1f ms", s.WorstClockMs)
 	p.line("Stalls    in %d of the hosts' %d seconds; %d late requests met one, and %.1f%% of punctual ones; host %d was %.0f%% busy",
 		s.Stalled, s.HostSeconds, s.Late, 100*s.PunctualShare, s.BusiestHost, 100*s.BusiestShare)
 	if !s.Judges {

@@ -17,12 +17,16 @@ const closingS, emptyingS = 1, 40
 type Phases struct {
 	// AckS is when the command was acknowledged. It is 0 in a run with no command, or whose first was scheduled.
 	AckS float64 `json:"ack_s,omitempty"`
+	// Way is nil in virtual time.
+	Way *Way `json:"way,omitempty"`
 	// Pools has each in which it closed any instance.
 	Pools map[larkspur.Pool]Closing `json:"pools,omitempty"`
 	// PowerS is when power was first down by 50, 90 and 100% of the command.
 	PowerS [3]Seconds `json:"power_s,omitzero"`
 	// Hosts divides their time until 90%, or over the whole run if it had no such command.
 	Hosts []RoleTime `json:"hosts,omitempty"`
+	// Processes is only for separate hosts too.
+	Processes []RoleUse `json:"processes,omitempty"`
 	// Requests describes a sample of those sent on real sockets.
 	Requests []RequestPhases `json:"requests,omitempty"`
 }
@@ -64,6 +68,7 @@ type RequestPhases struct {
 	NetworkS Quantiles     `json:"network_s"`
 	PlacingS Quantiles     `json:"placing_s"`
 	EngineS  Quantiles     `json:"engine_s"`
+	FirstS   Quantiles     `json:"first_s"`
 }
 
 // phases follows the records for them.
@@ -73,7 +78,8 @@ type phases struct {
 	// first is the command, once it has been acknowledged. draining has the instances that had work then, and have taken none since closingS.
 	first    *order
 	draining map[record.Instance]*draining
-	hops     map[hopsKey]*[4]histogram
+	hops     map[hopsKey]*[5]histogram
+	timeline *record.Timeline
 }
 
 type hopsKey struct {
@@ -124,9 +130,9 @@ func (p *phases) noteHops(r *record.Request) {
 		return
 	}
 	if p.hops[key] == nil {
-		p.hops[key] = new([4]histogram)
+		p.hops[key] = new([5]histogram)
 	}
-	for i, hopS := range []float64{r.Hops.EarlierS, r.Hops.NetworkS, r.Hops.PlacingS, r.Hops.EngineS} {
+	for i, hopS := range []float64{r.Hops.EarlierS, r.Hops.NetworkS, r.Hops.PlacingS, r.Hops.EngineS, r.FirstS} {
 		p.hops[key][i].add(hopS)
 	}
 }
@@ -162,16 +168,18 @@ func (s *Scorer) describePhases(r *Report) *Phases {
 		for _, inCut := range []bool{false, true} {
 			if h := p.hops[hopsKey{pool, inCut}]; h != nil {
 				described.Requests = append(described.Requests,
-					RequestPhases{pool, inCut, h[0].count, h[0].quantiles(), h[1].quantiles(), h[2].quantiles(), h[3].quantiles()})
+					RequestPhases{pool, inCut, h[0].count, h[0].quantiles(), h[1].quantiles(), h[2].quantiles(), h[3].quantiles(), h[4].quantiles()})
 			}
 		}
 	}
-	fromS, toS := 0.0, s.run.DurationS
+	fromS, toS, hosts := 0.0, s.run.DurationS, s.requests.hosts
+	described.Processes = hosts.useByRole(settledS(&s.run), min(s.orders.firstS(), toS), false)
 	if p.first != nil && len(r.Commands) > 0 && r.Commands[0].ID == p.first.CommandID {
 		s.describeCommand(described, &r.Commands[0])
 		fromS, toS = p.first.SentS, min(p.first.SentS+float64(described.PowerS[1]), p.first.endS)
+		described.Processes = append(described.Processes, hosts.useByRole(fromS, min(p.first.endS, s.run.DurationS), true)...)
 	}
-	if described.Hosts = s.requests.hosts.timeByRole(fromS, toS); described.Pools == nil && described.Requests == nil && described.Hosts == nil {
+	if described.Hosts = hosts.timeByRole(fromS, toS); described.Pools == nil && described.Requests == nil && described.Hosts == nil {
 		return nil
 	}
 	return described
@@ -180,6 +188,7 @@ func (s *Scorer) describePhases(r *Report) *Phases {
 func (s *Scorer) describeCommand(into *Phases, c *Command) {
 	p := s.requests.room.phases
 	into.AckS, into.Pools = p.first.ackS-p.first.SentS, map[larkspur.Pool]Closing{}
+	into.Way = p.describeWay(s.faults.fired, s.run.InFleet())
 	for _, pool := range larkspur.Pools {
 		if closing := p.closing(pool); closing.Instances > 0 {
 			into.Pools[pool] = closing
@@ -201,6 +210,7 @@ func (p *page) phases(ph *Phases) {
 	if ph.AckS > 0 {
 		p.line("\nThe first command, from its sending (half / 90%% / last)")
 		p.line("  acknowledged after %.0f ms; power first down by 50, 90 and 100%% after %s, %s and %s", 1000*ph.AckS, ph.PowerS[0], ph.PowerS[1], ph.PowerS[2])
+		p.way(ph.Way)
 	}
 	for _, pool := range larkspur.Pools {
 		if c, closed := ph.Pools[pool]; closed {
@@ -208,19 +218,21 @@ func (p *page) phases(ph *Phases) {
 				c.Instances, pool, c.EmptyS.Half, c.EmptyS.Most, c.EmptyS.Latest, c.LastTokens, c.LastBeganS)
 			p.line("    %d of them took more work, until %.0f / %.0f / %.0f ms", c.TookMore, 1000*c.LastStartS.Half, 1000*c.LastStartS.Most, 1000*c.LastStartS.Latest)
 		}
+		p.closed(ph.Way, pool.String())
 	}
 	if len(ph.Hosts) > 0 {
-		p.line("\n%-22s %6s %10s %7s %5s %7s %5s", "Hosts' time", "hosts", "computing", "kernel", "disk", "stolen", "idle")
+		p.line("\n%-22s %6s %10s %7s %5s %7s %5s %11s", "Hosts' time", "hosts", "computing", "kernel", "disk", "stolen", "idle", "busy cores")
 	}
 	for _, t := range ph.Hosts {
-		p.line("  %-20s %6d %9.0f%% %6.0f%% %4.0f%% %6.0f%% %4.0f%%", t.Role, t.Hosts, 100*t.User, 100*t.Kernel, 100*t.Disk, 100*t.Stolen, 100*t.Idle)
+		p.line("  %-20s %6d %9.0f%% %6.0f%% %4.0f%% %6.0f%% %4.0f%% %11.1f", t.Role, t.Hosts, 100*t.User, 100*t.Kernel, 100*t.Disk, 100*t.Stolen, 100*t.Idle, t.BusyCores)
 	}
+	p.processes(ph.Processes)
 	if len(ph.Requests) > 0 {
-		p.line("\n%-22s %7s %14s %14s %14s %14s", "A request, p50/99 ms", "sampled", "before its try", "to the router", "finding room", "at the engine")
+		p.line("\n%-22s %7s %14s %14s %14s %14s %12s", "A request, p50/99 ms", "sampled", "before its try", "to the router", "finding room", "at the engine", "first token")
 	}
 	for _, r := range ph.Requests {
 		cell := func(q Quantiles) string { return fmt.Sprintf("%.0f / %.0f", 1000*q.P50, 1000*q.P99) }
-		when := map[bool]string{false: " before", true: " during a cut"}[r.InCut]
-		p.line("  %-20s %7d %14s %14s %14s %14s", r.Pool.String()+when, r.Count, cell(r.EarlierS), cell(r.NetworkS), cell(r.PlacingS), cell(r.EngineS))
+		p.line("  %-20s %7d %14s %14s %14s %14s %12s", r.Pool.String()+whenText(r.InCut), r.Count,
+			cell(r.EarlierS), cell(r.NetworkS), cell(r.PlacingS), cell(r.EngineS), cell(r.FirstS))
 	}
 }

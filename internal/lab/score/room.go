@@ -74,7 +74,7 @@ func (l *load) advance(nowS float64) {
 
 func newRoom(run *record.Run, found *findings, faults *faults, orders *orders) *room {
 	m := &room{run: run, faults: faults, rests: &rests{run: run, found: found, byMachine: map[int]*restsOfMachine{}}, scannedS: math.Inf(-1)}
-	m.phases = &phases{room: m, orders: orders, hops: map[hopsKey]*[4]histogram{}}
+	m.phases = &phases{room: m, orders: orders, hops: map[hopsKey]*[5]histogram{}}
 	for _, pool := range larkspur.Pools {
 		m.loads[pool] = make([]load, run.Instances[pool])
 		for index := range m.loads[pool] {

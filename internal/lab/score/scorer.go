@@ -78,6 +78,7 @@ func (s *Scorer) Call(c record.Call) {
 
 // Status implements record.Sink.
 func (s *Scorer) Status(status record.Status) {
+	s.requests.room.phases.noteTimeline(status.Timeline)
 	if len(status.Peers) > 0 {
 		s.requests.leases.noteGrants(s.run.Site, &status, s.grantsS)
 		s.grantsS, status.Peers = status.AtS, nil
