@@ -116,7 +116,9 @@ func newPart(plan *Plan, options HostOptions) *part {
 	return p
 }
 
-func (p *part) startAt(start time.Time) { p.originS = float64(start.UnixMilli()) / 1000 * p.ClockScale }
+func (p *part) startAt(start time.Time) {
+	p.site.Run.Start, p.originS = start, float64(start.UnixMilli())/1000*p.ClockScale
+}
 
 // getReady starts this host's nodes, and returns once all hosts are ready and the start is known.
 func (p *part) getReady(ctx context.Context, workDir string) error {

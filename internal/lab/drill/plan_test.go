@@ -3,6 +3,8 @@ package drill
 import (
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -124,4 +126,59 @@ func TestARackHasHostsOfItsOwnForAFaultFromOutside(t *testing.T) {
 	p.Describe(&text)
 	assert.Contains(t, text.String(), "isolate hosts 4,7-8 from hosts 2-3,5-6,9-24, for 40 s. They run 5 nodes, and the event names 5.")
 	assert.Equal(t, 2, p.Outside[0].Witness)
+}
+
+func TestARouterNeedsFilesForItsOpenStreams(t *testing.T) {
+	s, err := scenario.Read(strings.NewReader(`
+fleet: {large: 10, small: 0, routers: 1, machines: 10}
+duration_s: 50
+traffic: {rate: 395, classes: {large: 1, small: 0, flex: 0}, prompt_tokens: {mean: 10}, output_tokens: {mean: 200}}`), "")
+	require.NoError(t, err)
+	p, err := WritePlan(Options{Scenario: s, OutDir: t.TempDir()}, PlanOptions{Hosts: hostsOf(t, 5, 1), FirstPort: 7000})
+	require.NoError(t, err)
+	assert.InEpsilon(t, 395*10, p.Hosts[p.Sites[0].Run.Seats.Routers[0]].Files, 0.1, "each answer may take 10 s")
+}
+
+func TestAFleetsPlanKeepsItsSitesApart(t *testing.T) {
+	dir := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "site.yaml"), []byte("based_on: larkspur-peak\nfleet: {large: 2, small: 0, routers: 1, machines: 2}\n"+
+		"traffic: {rate: 1, classes: {large: 1, small: 0, flex: 0}}\nevents: []"), 0o600))
+	fleet, err := scenario.ReadMultiSite(strings.NewReader(`
+duration_s: 30
+sites: [{name: a, area: x, scenario: site.yaml}, {name: b, area: x, scenario: site.yaml}, {name: c, area: y, scenario: site.yaml}]
+events:
+  - {at_s: 5, isolate: [site/a], from: sites, outside: true, back_after_s: 5}
+  - {at_s: 20, kill: site/c, outside: true}`), dir)
+	require.NoError(t, err)
+	write := func(sites ...string) (*Plan, error) {
+		var lines strings.Builder
+		for _, site := range sites {
+			for _, role := range roles {
+				fmt.Fprintln(&lines, "h", 1, role, site)
+			}
+		}
+		hosts, err := ReadHosts(strings.NewReader(lines.String()))
+		require.NoError(t, err)
+		return WritePlan(Options{OutDir: t.TempDir()}, PlanOptions{Hosts: hosts, FirstPort: 7000, Fleet: fleet})
+	}
+	p, err := write("site/a", "site/b", "site/c")
+	require.NoError(t, err)
+	var text strings.Builder
+	p.Describe(&text)
+	assert.Contains(t, text.String(), "at 20 s: kill hosts 10,12,14.", "its clients and its meter keep their power")
+	assert.Contains(t, text.String(), "at 5 s: isolate hosts 0,2,4 from hosts 5,7,9-10,12,14, for 5 s.")
+	assert.Equal(t, 2, strings.Count(text.String(), "Inject"))
+	var witnesses []int
+	for _, fault := range p.Outside {
+		witnesses = append(witnesses, fault.Witness)
+	}
+	assert.Equal(t, []int{11, 0, 5, 10}, witnesses)
+	assert.Equal(t, []string{"h:7007", "h:7008", "h:7009", "h:7005"}, p.probed(6), "another site's distance is no stall")
+
+	_, err = write("site/a", "site/b")
+	require.ErrorContains(t, err, "c has 0 hosts")
+	_, err = write("site/a", "site/b", "")
+	require.ErrorContains(t, err, "host 10 is at none of the fleet's sites")
+	_, err = write("site/a", "site/b", "site/c", "site/d")
+	require.ErrorContains(t, err, "host 15 is at none")
 }

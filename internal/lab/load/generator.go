@@ -87,6 +87,9 @@ func (g *Generator) Run(ctx context.Context, arrivals Arrivals) error {
 	stopWatching := g.watchStalls(ctx)
 	var clients sync.WaitGroup
 	var counts sendCounts
+	if len(g.Fallbacks) > 0 {
+		clients.Go(func() { g.introduceKeys(ctx) })
+	}
 	for arrival, ok := arrivals.Next(); ok; arrival, ok = arrivals.Next() {
 		if arrival.Index%shards != g.Shard || g.FollowUps.Waits(&arrival) {
 			continue

@@ -35,7 +35,7 @@ type Run struct {
 	Seed       uint64  `json:"seed"`
 	Virtual    bool    `json:"virtual"`
 	ClockScale float64 `json:"clock_scale"`
-	// Start is the run's time 0, in a drill on one host.
+	// Start is the run's time 0, in a drill on real processes.
 	Start time.Time `json:"start,omitzero"`
 	// FleetScale is the fleet's size as a share of Larkspur's; it sets the margin for traffic noise.
 	FleetScale float64 `json:"fleet_scale"`
