@@ -43,10 +43,36 @@ func (c *Cluster) writeCredentials(saved *state) error {
 			return err
 		}
 	}
-	if len(c.options.Tenants) == 0 {
+	if len(c.tenants()) == 0 {
 		return nil
 	}
 	return auth.EditFile(filepath.Join(c.Dir, name), c.addTenants)
+}
+
+// tenant is one API key. Sites whose traffic gives a name other terms have different keys for it, since a client may take
+// its key to any site, and must find the same terms there.
+type tenant struct {
+	name string
+	Terms
+}
+
+func tenantsOf(sites ...Options) (tenants []tenant) {
+	seen := map[tenant]bool{}
+	for _, site := range sites {
+		for _, name := range site.Tenants {
+			if next := (tenant{name, site.TenantTerms[name]}); !seen[next] {
+				seen[next], tenants = true, append(tenants, next)
+			}
+		}
+	}
+	return tenants
+}
+
+func (c *Cluster) tenants() []tenant {
+	if c.member != nil {
+		return c.member.tenants
+	}
+	return tenantsOf(c.options)
 }
 
 // addTenants numbers the keys, since a tenant's name in a trace can be any text.
@@ -54,14 +80,16 @@ func (c *Cluster) addTenants(keys []auth.Key) ([]auth.Key, error) {
 	const prefix = "tenant-"
 	keys = slices.DeleteFunc(keys, func(key auth.Key) bool { return strings.HasPrefix(key.Name, prefix) })
 	c.TenantKeys = map[string]string{}
-	for i, tenant := range c.options.Tenants {
+	for i, tenant := range c.tenants() {
 		key, secret := auth.NewKey(prefix+strconv.Itoa(i), auth.Chat)
-		key.MayWaitS = c.options.TenantTerms[tenant].MayWaitS
+		key.MayWaitS = tenant.MayWaitS
 		if c.member != nil {
 			secret = c.member.share(&key, secret)
-			key.MayRunIn = c.options.TenantTerms[tenant].MayRunIn
+			key.MayRunIn = tenant.MayRunIn
 		}
-		keys, c.TenantKeys[tenant] = append(keys, key), secret
+		if keys = append(keys, key); tenant.Terms == c.options.TenantTerms[tenant.name] {
+			c.TenantKeys[tenant.name] = secret
+		}
 	}
 	return keys, nil
 }

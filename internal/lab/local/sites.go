@@ -49,6 +49,8 @@ type membership struct {
 	network *netfault.Network
 	// secrets maps the name of each key that the sites share to its secret.
 	secrets map[string]string
+	// tenants are those of all the sites.
+	tenants []tenant
 }
 
 type sitesState struct {
@@ -101,18 +103,17 @@ func (s *Sites) start(ctx context.Context, options SitesOptions) error {
 	if err := CheckSize(sizes...); err != nil {
 		return err
 	}
-	tenants := allTenants(options.Sites)
+	member := &membership{network: options.Network, secrets: saved.Secrets, tenants: tenantsOf(each(options.Sites, func(site SiteOptions) Options { return site.Options })...)}
 	for at, site := range options.Sites {
 		if site.Network != nil {
 			site.Network.Subnet = 1 + at
 		}
-		site.Tenants = tenants
 		site.Dir = filepath.Join(options.Dir, site.Site)
 		c, err := newCluster(ctx, site.Options)
 		if err != nil {
 			return err
 		}
-		c.member, c.Location, *s = &membership{options.Network, saved.Secrets}, site.Location, append(*s, c)
+		c.member, c.Location, *s = member, site.Location, append(*s, c)
 		if err := c.prepare(); err != nil {
 			return err
 		}
@@ -125,15 +126,6 @@ func (s *Sites) start(ctx context.Context, options SitesOptions) error {
 		group.Go(func() error { return c.launch(ctx) })
 	}
 	return group.Wait()
-}
-
-// allTenants names the keys of every site's traffic, since each site has them all.
-func allTenants(sites []SiteOptions) (tenants []string) {
-	for _, site := range sites {
-		tenants = append(tenants, site.Tenants...)
-	}
-	slices.Sort(tenants)
-	return slices.Compact(tenants)
 }
 
 // introduce makes sites that have been laid out each other's peers. They may all give each other commands.

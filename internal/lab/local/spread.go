@@ -120,13 +120,13 @@ func ListenAt(address string) string {
 // config, its nodes' certificates and their commands. workDir is only for work in progress.
 func WriteParts(workDir string, sites []SpreadSite, spread *Spread, partDir func(host int) string) (manifests []Manifest, err error) {
 	var clusters Sites
-	member, tenants := &membership{secrets: map[string]string{}}, allTenants(each(sites, func(site SpreadSite) SiteOptions { return site.SiteOptions }))
+	member := &membership{secrets: map[string]string{}, tenants: tenantsOf(each(sites, func(site SpreadSite) Options { return site.Options })...)}
 	for at, site := range sites {
 		dir := filepath.Join(workDir, site.Site)
 		c := &Cluster{Location: site.Location, Dir: dir, ConfigPath: filepath.Join(dir, config.FileName), options: site.Options}
 		c.spread = &seating{Spread: spread, hosts: site.Hosts, seats: site.Seats, position: at, peerProxies: map[string]proxy{}}
 		if c.Site != "" {
-			c.member, c.options.Tenants = member, tenants
+			c.member = member
 		}
 		if err := cmp.Or(os.MkdirAll(dir, 0o700), c.writeCredentials(&state{})); err != nil {
 			return nil, err
