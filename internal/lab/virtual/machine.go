@@ -30,6 +30,7 @@ type machine struct {
 	instances []*instance
 	packets   packets
 	contexts  prefix.Directory
+	askers    admit.Askers[*router]
 	power     switchboard.State
 	latch     rest.Latch
 	// awakeS is the gate's awake clock at clockedS.
@@ -57,6 +58,8 @@ type instance struct {
 	// reportedSteps is the engine's step count at the last report.
 	reportedSteps int
 	ticking       bool
+	// crowded is set while it is in the world's list of that name.
+	crowded bool
 	// wakeS is when the agenda next calls wake.
 	wakeS    float64
 	wake     func()
