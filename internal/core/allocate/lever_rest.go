@@ -63,16 +63,24 @@ func (a *Allocator) RestNeed(p *forecast.Pool) rest.Need {
 	// With every peer lost, guests go and work that can wait does. Flexible work must fit in its first pool, and where it is now.
 	homebound := d.each(func(l *lever) float64 { return boolUse(l.fine || l.inEveryCut) })
 	degraded := d.greater(homebound, d.only(a.chosen.uses, degrades))
-	own := max(p.SteadyFewest(d.pull(homebound).Moves), p.SteadyFewest(d.pull(degraded).Moves))
-	if p.Priced { // Idle contexts that no tier holds need their instances too. Reading them all again would take more than those that remain.
-		own += p.Tied.WorkShare * max(float64(len(p.Instances)+p.Rest.Out)-own, 0)
-	}
 	return rest.Need{
-		Own:   own + float64(p.Pinned),
-		Here:  p.SteadyFewest(a.chosen.Moves) + float64(p.Pinned),
-		Cut:   p.SteadyFewest(a.inDeepestCut().Moves) + float64(p.Pinned),
-		Paced: briefShare * float64(a.Lanes[p.ID].Least),
+		Own:    max(p.SteadyFewest(d.pull(homebound).Moves), p.SteadyFewest(d.pull(degraded).Moves)) + float64(p.Pinned),
+		Cached: cachingInstances(p),
+		Here:   p.SteadyFewest(a.chosen.Moves) + float64(p.Pinned),
+		Cut:    p.SteadyFewest(a.inDeepestCut().Moves) + float64(p.Pinned),
+		Paced:  briefShare * float64(a.Lanes[p.ID].Least),
 	}
+}
+
+// cachingInstances is how many instances a pool of long contexts keeps awake for what they and their hosts have cached.
+// A machine that rests takes its part of the cache with it, and the turns that then miss need more instances than their work does now.
+// That shows only minutes later, too late to undo. tierShare is measured on one mix of agents (journal/resting-machines.md).
+func cachingInstances(p *forecast.Pool) float64 {
+	const tierShare = 0.7
+	if !p.Priced {
+		return 0
+	}
+	return float64(len(p.Instances)+p.Rest.Out) * (tierShare + (1-tierShare)*p.Tied.WorkShare)
 }
 
 func boolUse(pulled bool) float64 {

@@ -31,6 +31,9 @@ type site struct {
 	commanded                               bool
 	cut                                     *plan.Order
 	baselineKW, trueBaselineKW, overclaimKW float64
+	// rests is the part of the draw that tells of resting machines, and restedKW what they truly save.
+	rests    Draw
+	restedKW float64
 }
 
 func healthy(kw float64) (float64, bool) { return kw, true }
@@ -50,7 +53,7 @@ func newSite(change func(*site)) *site {
 	return s
 }
 
-func (s *site) trueITKW() float64  { return s.acceleratorKW + 2400 }
+func (s *site) trueITKW() float64  { return s.acceleratorKW + 2400 - s.restedKW }
 func (s *site) trueKW() float64    { return s.trueITKW() + s.coolingKW + s.otherKW }
 func (s *site) trueCutKW() float64 { return s.trueBaselineKW - s.trueKW() }
 func (s *site) proven() Cut        { return s.Cut("cut", s.baselineKW) }
@@ -71,7 +74,9 @@ func (s *site) run(forS float64) {
 			}
 		}
 		s.FollowBaselines(s.cut)
-		s.Advance(nowS, tickS, Draw{Accelerators: 8000 + s.joined, AcceleratorW: 1000 * s.acceleratorKW, RecentW: 1000 * s.acceleratorKW, SilentMoreW: s.silentMoreW}, nil, s.commanded)
+		draw := Draw{Accelerators: 8000 + s.joined, AcceleratorW: 1000 * s.acceleratorKW, RecentW: 1000 * s.acceleratorKW, SilentMoreW: s.silentMoreW}
+		draw.Add(s.rests)
+		s.Advance(nowS, tickS, draw, nil, s.commanded)
 		if s.commanded {
 			s.overclaimKW = max(s.overclaimKW, s.baselineKW-s.NowKW()-s.trueCutKW())
 		}

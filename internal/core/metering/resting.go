@@ -13,6 +13,8 @@ const standbyShare = 0.05
 type rested struct {
 	// KW is how much less than idle they are taken to draw, and MostKW the leeway that they had.
 	KW, MostKW float64
+	// DriftKW is the floor's before the first of them settled.
+	DriftKW float64
 }
 
 // followRests moves machines between the leeway and the work, which never changes the estimate. It returns the last leeway as it
@@ -20,6 +22,9 @@ type rested struct {
 func (e *Estimator) followRests(before leeway) leeway {
 	r, settledKW := &e.Rested, e.draw.OffW/1000
 	mostKW, movedKW := settledKW-r.MostKW, 0.0
+	if r.MostKW == 0 {
+		r.DriftKW = e.Floor.DriftKW
+	}
 	switch {
 	case mostKW < 0:
 		movedKW = r.KW * mostKW / r.MostKW
@@ -33,6 +38,9 @@ func (e *Estimator) followRests(before leeway) leeway {
 		mostKW = 0
 	}
 	r.KW, r.MostKW, e.reportedKW = r.KW+movedKW, r.MostKW+mostKW, e.reportedKW-movedKW
+	if settledKW == 0 { // and not what rounding leaves
+		r.KW, r.MostKW = 0, 0
+	}
 	e.draw.AcceleratorW, e.draw.RecentW = e.draw.AcceleratorW-1000*r.KW, e.draw.RecentW-1000*r.KW
 	e.draw.SilentLessW, e.draw.RestingW = max(e.draw.SilentLessW-1000*r.MostKW, 0), max(e.draw.RestingW-1000*r.MostKW, 0)
 	before.LessKW = max(before.LessKW-mostKW, 0)
@@ -44,11 +52,8 @@ func (e *Estimator) unsettledKW() float64 { return numeric.Clamp(-e.SilentKW, 0,
 
 // RestedKW is how much less than idle the machines that rest draw, before cooling.
 func (e *Estimator) RestedKW() float64 {
-	// The floor has any of their fall that did not come.
-	missingKW := 0.0
-	if len(e.Bases) > 0 {
-		missingKW = numeric.Clamp(e.Floor.DriftKW-e.Bases[0].DriftKW, 0, e.Rested.KW)
-	}
+	// The floor has any of their fall that did not come, and in time its cooling too. So this errs low.
+	missingKW := numeric.Clamp(e.Floor.DriftKW-e.Rested.DriftKW, 0, e.Rested.KW)
 	return e.Rested.KW - missingKW + e.unsettledKW()
 }
 

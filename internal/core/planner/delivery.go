@@ -325,6 +325,8 @@ func (p *Planner) whyShort(order *plan.Order, dueKW, exposedKW float64) string {
 	switch {
 	case !p.followed(order):
 		return "plans are not reaching most gates"
+	case p.whyRestsLack(order, dueKW) != "":
+		return p.whyRestsLack(order, dueKW)
 	case p.idle() && !order.Ceiling:
 		return "no instance is busy, so there is no power left to cut"
 	case p.idleOver(levelKW(order)) != "":

@@ -20,7 +20,8 @@ const (
 	// shownS after a machine has been read to be off, a meter has shown it.
 	shownS = 10.0
 	// offeredRestShare of what more rests would save is offered: the reserve may grow, and a machine may fail to empty or to stop.
-	offeredRestShare = 0.9
+	// In a pool of long contexts, the turns that then miss take back a further quarter.
+	offeredRestShare, offeredCachingShare = 0.9, 0.7
 	// surgeShare of the site's power is how far wakes that can wait may take it over its power with every machine on.
 	surgeShare = 0.005
 	// With no machine allowed to rest, status says every couldRestS which ones could.
@@ -203,7 +204,7 @@ func (p *Planner) restNeed(pool *pool) rest.Need {
 		aside += boolShare(i.mayServe() && !i.resting)
 	}
 	aside = max(aside, 0)
-	return rest.Need{Own: need.Own + aside, Here: need.Here + aside, Cut: need.Cut + aside, Paced: need.Paced + aside}
+	return rest.Need{Own: need.Own + aside, Here: need.Here + aside, Cut: need.Cut + aside, Paced: need.Paced + aside, Cached: need.Cached}
 }
 
 func (i *instance) mayServe() bool {
@@ -274,7 +275,7 @@ func (p *Planner) describeRests(site *rest.Site) {
 			counts[pool] += instances
 		}
 	}
-	var offKW, unshownKW, couldKW, sparedW float64
+	var offKW, unshownKW, couldKW, accelerators float64
 	p.closingKW = 0
 	for _, m := range site.Machines {
 		switch state := p.steward.State(m.Name, m.Up); state {
@@ -300,14 +301,18 @@ func (p *Planner) describeRests(site *rest.Site) {
 	}
 	status.CouldSaveKW = gain * couldKW
 	offered := status.Mode.Rests() && status.HookHeard && p.ledger.Records && !p.power.Blind()
+	share := offeredRestShare
 	for id, pool := range p.pools {
-		sparedW += float64(spare[id] * pool.Typical.Accelerators)
+		accelerators += float64(spare[id] * pool.Typical.Accelerators)
+		if pool.Priced {
+			share = offeredCachingShare
+		}
 	}
 	for id, pool := range p.pools {
 		pool.Rest.Spare, pool.Rest.Lacking = 0, max(int(math.Ceil(site.Keep[id].Least))-awake[id], 0)
 		if offered {
 			pool.Rest.Spare = spare[id]
-			pool.Rest.SavedW = offeredRestShare * 1000 * couldKW * numeric.Ratio(float64(pool.Typical.Accelerators), sparedW)
+			pool.Rest.SavedW = share * 1000 * couldKW * numeric.Ratio(float64(pool.Typical.Accelerators), accelerators)
 		}
 		if len(pool.all) > 0 && pool.name != unlisted {
 			reserve := site.Keep[id].Least
@@ -320,6 +325,27 @@ func (p *Planner) describeRests(site *rest.Site) {
 		}
 	}
 	p.restState = status
+}
+
+// whyRestsLack is the reason for a shortfall that only rests could meet, at a site whose machines may rest. Otherwise it is empty.
+func (p *Planner) whyRestsLack(order *plan.Order, dueKW float64) string {
+	status := p.restState
+	switch {
+	case status == nil || !status.Mode.Rests():
+		return ""
+	case p.stoppingKW > 0:
+		return "machines are being emptied and switched off; the cut deepens as they stop"
+	case p.cutAhead(order, plan.NoticeS).Mean >= dueKW:
+		return ""
+	case !status.HookHeard:
+		return "machines would have to be switched off, and the power hook does not answer"
+	case len(status.CouldRest) == 0:
+		return "the traffic needs more power than the command leaves, and no more machines may rest beside the reserve"
+	case p.ledger.HeldUntil.Sub(p.ledger.Now).Seconds()*p.steward.Settings().ClockScale <= rest.WorthS:
+		return "machines would have to be switched off, and the command ends too soon for that"
+	default:
+		return "machines are about to be switched off; the cut deepens as they stop"
+	}
 }
 
 // neededWithRests keeps an autoscaler from removing the instances that rest, or adding others in their place. While machines may rest,

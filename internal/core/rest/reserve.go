@@ -19,6 +19,8 @@ const (
 	needS = 30.0
 	// peakMinutes is about the time of a wake, within which the reserve must cover any rise.
 	peakMinutes = 10
+	// With no limit, machines rest only as far as the peak of calmMinutes allows. Every wake may fail, and a need wanders for longer than a wake takes.
+	calmMinutes = 45
 	// A rise counts for riseMemoryS, and as at most mostRise. A greater one is traffic that has begun, which no reserve covers.
 	riseMemoryS, mostRise = 6 * 3600.0, 2.5
 )
@@ -30,17 +32,19 @@ type Need struct {
 	Own, Here, Cut float64
 	// Paced is what keeps the latency allowances outside a cut. It leaves out readiness, for which no machine wakes.
 	Paced float64
+	// Cached are needed for the idle contexts that they hold. No machine rests past that, but none wakes for it under a limit.
+	Cached float64
 }
 
 func (n Need) greater(other Need) Need {
-	return Need{max(n.Own, other.Own), max(n.Here, other.Here), max(n.Cut, other.Cut), max(n.Paced, other.Paced)}
+	return Need{max(n.Own, other.Own), max(n.Here, other.Here), max(n.Cut, other.Cut), max(n.Paced, other.Paced), max(n.Cached, other.Cached)}
 }
 
 // Reserve follows one pool's need. A successor takes it over, so its fields keep their names.
 type Reserve struct {
 	Mean Need
 	// Peaks has the highest Mean of each recent minute, the latest first.
-	Peaks [2 * peakMinutes]Need
+	Peaks [calmMinutes]Need
 	// Rise is the most by which the site's own work has lately passed its peak of a wake's time before, as a factor.
 	Rise     float64
 	WatchedS float64
@@ -58,12 +62,13 @@ func (r *Reserve) Follow(elapsedS float64, now Need) {
 	numeric.Approach(&r.Mean.Here, now.Here, elapsedS, memoryS)
 	numeric.Approach(&r.Mean.Cut, now.Cut, elapsedS, memoryS)
 	numeric.Approach(&r.Mean.Paced, now.Paced, elapsedS, memoryS)
+	numeric.Approach(&r.Mean.Cached, now.Cached, elapsedS, memoryS)
 	if r.WatchedS > needS {
 		r.Peaks[0] = r.Peaks[0].greater(r.Mean)
 	}
 	numeric.Approach(&r.Rise, 1, elapsedS, riseMemoryS)
-	if r.WatchedS > 60*float64(len(r.Peaks)) {
-		before := peakOf(r.Peaks[peakMinutes:]).Own
+	if r.WatchedS > 2*60*peakMinutes {
+		before := peakOf(r.Peaks[peakMinutes : 2*peakMinutes]).Own
 		r.Rise = max(r.Rise, min((r.Mean.Own+leastInstances)/(before+leastInstances), mostRise))
 	}
 }
@@ -86,7 +91,7 @@ type Keep struct {
 // Keep is the pool's reserve if losing a rack would take so many instances. pressed is set while a limit needs more machines to rest.
 // Otherwise Ample is what it would be in the deepest cut, for the offer.
 func (r *Reserve) Keep(mode Mode, pressed bool, rackInstances int) Keep {
-	const ampleShare, calmShare = 1.02, 1.04
+	const ampleShare = 1.02
 	recent := peakOf(r.Peaks[:peakMinutes]).greater(r.Mean)
 	reserve := func(own, here, burst float64) float64 {
 		return max(aloneShare*own, max(max(burst, r.Rise)*here, leastInstances)+float64(rackInstances))
@@ -96,15 +101,18 @@ func (r *Reserve) Keep(mode Mode, pressed bool, rackInstances int) Keep {
 	if !pressed {
 		here = min(here, r.Mean.Cut)
 	}
-	keep := Keep{Least: reserve(r.Mean.Own, r.Mean.Here, burstShare), Ample: ampleShare * reserve(recent.Own, here, burstShare)}
+	keep := Keep{Least: reserve(r.Mean.Own, r.Mean.Here, burstShare), Ample: max(ampleShare*reserve(recent.Own, here, burstShare), r.Mean.Cached)}
 	keep.Wanted, keep.Calm = math.Inf(1), math.Inf(1)
 	if r.WatchedS < 2*needS {
 		keep.Ample = math.Inf(1)
 	}
 	if mode == Always {
-		keep.Wanted = max(reserve(recent.Own, max(recent.Own, recent.Here), alwaysShare), recent.Paced)
+		wanted := func(peak Need) float64 {
+			return max(reserve(peak.Own, max(peak.Own, peak.Here), alwaysShare), peak.Paced, peak.Cached)
+		}
+		keep.Wanted = wanted(recent)
 		if r.WatchedS >= 60*peakMinutes {
-			keep.Calm = calmShare * keep.Wanted
+			keep.Calm = ampleShare * wanted(peakOf(r.Peaks[:]).greater(recent))
 		}
 	}
 	return keep

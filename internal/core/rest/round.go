@@ -78,7 +78,7 @@ func (r *round) lacks(m *Machine, level func(Keep) float64, comingShare float64)
 
 // mayRest reports whether rests may begin, or go on to an order.
 func (r *round) mayRest() bool {
-	return r.settings.Mode.Rests() && r.ledger.Records && r.Known && r.HookHeard() && (r.Lasting || -r.sinceS(r.ledger.HeldUntil) > worthS)
+	return r.settings.Mode.Rests() && r.ledger.Records && r.Known && r.HookHeard() && (r.Lasting || -r.sinceS(r.ledger.HeldUntil) > WorthS)
 }
 
 // advance moves the recorded rests on by what gates and the hook have shown.

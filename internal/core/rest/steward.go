@@ -20,9 +20,10 @@ const (
 	// Outside a command a rest lasts for leaseS, and is renewed with renewS left. One that is to outlast its command is renewed only
 	// lastRenewS before that ends, so that the machines wake on time if the controllers fail before then.
 	leaseS, renewS, lastRenewS = 240.0, 180.0, 15.0
-	// No rest begins with under worthS of its command left, since most of that would go on shutting down.
-	worthS = 120.0
 )
+
+// WorthS is the least that must be left of a command for a rest to begin. Most of a shorter time would go on shutting down.
+const WorthS = 120.0
 
 // Machine is what the leader knows of one.
 type Machine struct {

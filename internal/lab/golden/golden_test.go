@@ -39,6 +39,7 @@ var drills = []drill{
 	{scenario: "separate-prefill.yaml", scale: 0.02},
 	{scenario: "waiting-jobs.yaml", scale: 0.01},
 	{scenario: "keys-with-faults.yaml", scale: 0.02, callersKeyShare: 0.5},
+	{scenario: "limits/rest", scale: 0.01},
 	{scenario: "larkspur-peak", scale: 0.02},
 	{scenario: "overload", scale: 0.004},
 	{scenario: "commitment", scale: 0.01},

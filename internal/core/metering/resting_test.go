@@ -1,0 +1,66 @@
+package metering
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// rest orders off machines that draw 800 kW when idle. A minute later they save trueKW, and the hook says that they are off.
+func (s *site) rest(trueKW float64) {
+	s.rests = Draw{SilentAccelerators: 2667, SilentLessW: 800_000, RestingW: 800_000}
+	s.run(60)
+	s.restedKW = trueKW
+	s.run(12)
+	s.rests.OffW = 800_000
+}
+
+func TestARestCountsAsFarAsTheMeterShowsIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		trueKW, countedKW float64
+		meter             func(float64) (float64, bool)
+	}{
+		"the machines are off":           {760, 760, healthy},
+		"they save less than the config": {500, 500, healthy},
+		"the hook lies":                  {0, 0, healthy},
+		"no meter shows it":              {760, 0, missing},
+	} {
+		s := newSite(nil)
+		s.command()
+		s.run(60)
+		s.meter = c.meter
+		s.rest(c.trueKW)
+		s.run(600)
+		assert.InDelta(t, c.countedKW-25, s.RestedKW(), 50, name)
+		assert.Less(t, s.overclaimKW, 0.05*cutKW, name)
+		if c.countedKW == c.trueKW {
+			assert.InDelta(t, s.trueCutKW(), s.proven().ProvenKW, 30, name)
+		}
+	}
+}
+
+func TestOtherLoadThatGoesOffBesideRestingMachinesIsNoCut(t *testing.T) {
+	s := newSite(func(s *site) { s.otherKW = 500 })
+	s.command()
+	s.rest(760)
+	s.run(300)
+	s.otherKW = 0
+	s.run(120)
+	assert.InDelta(t, s.trueCutKW()-500, s.proven().ProvenKW, 50)
+}
+
+func TestMachinesThatWakeAreNoStepInOtherLoad(t *testing.T) {
+	s := newSite(nil)
+	s.command()
+	s.rest(760)
+	s.run(300)
+	s.rests.OffW = 0
+	s.run(10)
+	s.restedKW = 0
+	s.run(5)
+	s.rests = Draw{}
+	s.run(30)
+	assert.Empty(t, s.warnings())
+	assert.Zero(t, s.RestedKW())
+	assert.InDelta(t, s.trueCutKW(), s.proven().ProvenKW, 30)
+}

@@ -1,0 +1,131 @@
+//go:build long
+
+package virtual_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/planner"
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
+	"github.com/ebbgate/ebbgate/internal/lab/score"
+	"github.com/ebbgate/ebbgate/internal/lab/virtual"
+)
+
+// restScale gives 20 machines, of which a deep cut rests about half.
+const restScale = 0.02
+
+var everyController = scenario.Targets{"controller/0", "controller/1", "controller/2"}
+
+// playRest plays limits/rest, whose command lasts from 90 to 490 s, and requires that no request suffers.
+func playRest(t *testing.T, edit func(*scenario.Scenario)) *score.Report {
+	t.Helper()
+	s := load(t, "limits/rest", restScale)
+	s.Fleet.Routers, s.Facility.StuckShare = 4, new(0.0)
+	edit(s)
+	require.NoError(t, s.Complete())
+	report := play(t, s)
+	assert.Empty(t, report.Violations)
+	assert.Equal(t, report.Requests.Sent, report.Requests.Completed)
+	return report
+}
+
+// leastCutKW is that of the first command, in 10 s means.
+func leastCutKW(report *score.Report, fromS, toS int) float64 {
+	var cutsKW []float64
+	for atS := fromS; atS+10 <= toS; atS += 10 {
+		cutsKW = append(cutsKW, report.Commands[0].BaselineKW-tenSecondsKW(report, atS))
+	}
+	return slices.Min(cutsKW)
+}
+
+func TestSuccessiveLeadersHoldARestAndForgetNoMachine(t *testing.T) {
+	t.Parallel()
+	report := playRest(t, func(s *scenario.Scenario) {
+		s.DurationS = 1400
+		for _, atS := range []float64{106, 130, 175, 300, 488, 520} { // as machines clear, stop, are off, and wake
+			s.Events = append(s.Events, scenario.Event{AtS: atS, Kill: scenario.Targets{"controller/leader"}, BackAfterS: 10})
+		}
+	})
+	assert.Greater(t, leastCutKW(report, 390, 480), 0.97*report.Commands[0].CutKW)
+	assert.Equal(t, report.Rests.SwitchedOff, report.Rests.MostAtOnce)
+	assert.Zero(t, report.Rests.LeftOut)
+}
+
+func TestWithEveryControllerDownMachinesWakeAtTheCommandsEndAndServe(t *testing.T) {
+	t.Parallel()
+	report := playRest(t, func(s *scenario.Scenario) {
+		s.DurationS = 1500
+		s.Events = append(s.Events, scenario.Event{AtS: 300, Kill: everyController}, scenario.Event{AtS: 1420, Surge: 2.5})
+	})
+	assert.Greater(t, leastCutKW(report, 390, 480), 0.9*report.Commands[0].CutKW)
+	assert.Positive(t, report.Rests.Woken)
+	assert.Zero(t, report.Rests.LeftOut)
+}
+
+// depthWatcher notes the depth on offer at five minutes, until a time.
+type depthWatcher struct {
+	*planner.Planner
+	untilS float64
+	kw     *float64
+}
+
+func (w depthWatcher) Step(nowS float64, order *plan.Order) planner.Decision {
+	made := w.Planner.Step(nowS, order)
+	if nowS < w.untilS {
+		*w.kw = made.Status.AvailableByTime[2].KW
+	}
+	return made
+}
+
+func TestTheDepthOnOfferAtFiveMinutesIsDelivered(t *testing.T) {
+	t.Parallel()
+	for _, hostFactor := range []float64{1, 0.66} {
+		offeredKW := 0.0
+		s := load(t, "limits/rest", restScale)
+		s.Fleet.Routers, s.Facility.HostFactor, s.DurationS = 4, hostFactor, 490
+		command := s.Events[0]
+		s.Events = nil
+		quiet := *s
+		quiet.DurationS = command.AtS
+		watch := func(settings planner.Settings) virtual.Planner {
+			return depthWatcher{planner.New(settings), command.AtS, &offeredKW}
+		}
+		_, err := virtual.Run(t.Context(), &quiet, virtual.Options{Policy: virtual.Policy{NewPlanner: watch}})
+		require.NoError(t, err)
+		command.Curtail.CutKW, s.Events = offeredKW, []scenario.Event{command}
+		report := play(t, s)
+		assert.Empty(t, report.Violations)
+		assert.Greater(t, offeredKW, 0.45*report.Commands[0].BaselineKW, "no cut of the work alone is so deep")
+		assert.Greater(t, leastCutKW(report, 390, 490), 0.97*offeredKW)
+	}
+}
+
+func TestAScheduledCeilingUnderTheIdleFloorIsMetAtItsStartAndHeldThroughTheNext(t *testing.T) {
+	t.Parallel()
+	const limitKW = 3400 * restScale
+	report := playRest(t, func(s *scenario.Scenario) {
+		s.DurationS = 900
+		s.Events = []scenario.Event{
+			{AtS: 90, Curtail: &scenario.Command{LimitKW: limitKW, StartInS: 410, ForS: 200}},
+			{AtS: 90, Curtail: &scenario.Command{LimitKW: limitKW + 1, StartInS: 610, ForS: 200}},
+			{AtS: 600, Kill: everyController},
+		}
+	})
+	assert.Less(t, tenSecondsKW(report, 500), 1.01*limitKW)
+	assert.Less(t, tenSecondsKW(report, 880), 1.1*limitKW, "no machine woke at the first ceiling's end")
+}
+
+func TestASiteThatAlwaysRestsFollowsItsTraffic(t *testing.T) {
+	t.Parallel()
+	report := playRest(t, func(s *scenario.Scenario) {
+		s.BetweenCuts, s.RestMachines, s.DurationS = scenario.Save, "always", 1700
+		s.Events = []scenario.Event{{AtS: 900, Surge: 1.5}}
+	})
+	assert.Less(t, tenSecondsKW(report, 880), 0.8*tenSecondsKW(report, 500))
+	assert.Positive(t, report.Rests.Woken)
+}
