@@ -27,7 +27,7 @@ func (a *Account) describeContext(t *Ticket, proposal *Proposal) {
 }
 
 func (a *Account) reportPrices(nowS float64, state *report.Instance) {
-	a.timeOverdueLoads(nowS)
+	a.tellOverdueLoads(nowS)
 	state.Fetched, a.prefixes.fetched = a.prefixes.fetched, nil
 	slackS, tied := mostSlackS, uint32(0)
 	for _, t := range a.tickets {

@@ -19,8 +19,6 @@ const (
 	leastLoadTokens = 2048
 	// No engine reads in under quickShare of its profile's time, so a context that comes sooner was loaded.
 	quickShare = 0.7
-	// An overdue load is reported again whenever its wait has grown by overdueFactor.
-	overdueFactor = 1.5
 	// loadWEach is what a load is assumed to draw for each accelerator.
 	loadWEach = 50
 )
@@ -32,10 +30,13 @@ type load struct {
 	near                     bool
 	// offered is set if the pool's tier gives anything. A count of cached tokens then says little of KV memory.
 	offered bool
-	// usualS is 0 unless the load is counted on.
-	usualS float32
-	// waitS is how long the wanted tokens took, once a first token has shown it. toldS of that has been reported.
-	waitS, toldS float64
+	// keepsSalt is the passage's.
+	keepsSalt bool
+	// usualS is 0 unless the load is counted on. It may take allowedS, and overdue is set once it has been reported to take longer.
+	usualS, allowedS float32
+	overdue          bool
+	// waitS is how long the wanted tokens took, once a first token has shown it.
+	waitS float64
 	// quick is set if that was too soon for them to have been read. judged is set once it has been reported whether they were.
 	quick, judged bool
 }
@@ -55,19 +56,23 @@ func (a *Account) withLoad(t *Ticket, proposal *Proposal, promptTokens int, inMe
 	l, share := &t.reuse.load, min(passage.Fetch.Share, 1)
 	earlierTokens := min(int(narrow(proposal.Earlier.CountedTokens())), promptTokens)
 	l.warmTokens, l.near, l.offered = t.reuse.match.WarmTokens, passage.Near, share > 0
+	l.keepsSalt = passage.KeepsSalt
 	if wanted := earlierTokens - l.warmTokens; wanted >= leastLoadTokens {
 		l.wantedTokens = wanted
 		all.likely = max(all.likely, l.warmTokens+int(share*float32(wanted)))
 	}
-	if share < reliableShare || earlierTokens-all.countedOn < leastLoadTokens {
+	if !l.offered || earlierTokens-all.countedOn < leastLoadTokens {
 		return all
 	}
 	queuedTokens := 0
 	for other := range a.unread {
 		queuedTokens += other.wantedTokens()
 	}
-	l.usualS = float32(passage.Fetch.LoadS(earlierTokens - all.countedOn))
-	t.fetchS, t.spansPause = loadMargin*l.usualS+float32(passage.Fetch.LoadS(queuedTokens)), true
+	usualS := float32(passage.Fetch.LoadS(earlierTokens - all.countedOn))
+	if l.allowedS = loadMargin*usualS + float32(passage.Fetch.LoadS(queuedTokens)); share < reliableShare {
+		return all
+	}
+	l.usualS, t.fetchS, t.spansPause = usualS, l.allowedS, true
 	return supply{countedOn: earlierTokens, likely: max(all.likely, earlierTokens)}
 }
 
@@ -119,31 +124,42 @@ func (a *Account) timeLoad(nowS float64, t *Ticket) {
 	l := &t.reuse.load
 	l.waitS = a.waitedForLoadS(nowS, t)
 	if l.quick = l.waitS < quickShare*a.profile.PrefillS(float64(l.wantedTokens)); l.quick {
-		a.tellWait(l, l.waitS)
+		a.tellWait(l)
 	}
 }
 
-// timeOverdueLoads tells of each load that has passed its allowance, since one from a tier that has slowed may not end for a long time.
-func (a *Account) timeOverdueLoads(nowS float64) {
+// WaitsForTier reports whether the engine may be loading the request's context, and will show when it has.
+func (t *Ticket) WaitsForTier() bool {
+	return t.stage == prefilling && !t.unstreamed && t.reuse != nil && t.reuse.load.allowedS > 0
+}
+
+// loadIsOverdue reports whether a request has waited for its context beyond the allowance, and beyond all the reading that is owed.
+func (a *Account) loadIsOverdue(nowS float64, t *Ticket) bool {
+	return t.WaitsForTier() && a.waitedForLoadS(nowS, t) > float64(t.reuse.load.allowedS)+a.owed.s
+}
+
+// tellOverdueLoads reports each once, since a load from a tier that has slowed may not end for a long time.
+func (a *Account) tellOverdueLoads(nowS float64) {
 	for t := range a.unread {
-		if !t.loads() || !t.teachesTier() || t.stage != prefilling || t.unstreamed {
-			continue
-		}
-		l := &t.reuse.load
-		if waitS := a.waitedForLoadS(nowS, t); waitS > max(float64(t.fetchS)+a.owed.s, overdueFactor*l.toldS) {
-			a.tellWait(l, waitS)
+		if t.teachesTier() && !t.reuse.load.overdue && a.loadIsOverdue(nowS, t) {
+			t.reuse.load.overdue = true
+			a.prefixes.fetched = append(a.prefixes.fetched, report.Fetched{Near: t.reuse.load.near, Overdue: true})
 		}
 	}
 }
 
-// tellWait reports what is new of a load's time. Its tokens count only once.
-func (a *Account) tellWait(l *load, waitS float64) {
-	entry := report.Fetched{Near: l.near, WaitS: float32(max(waitS-l.toldS, 0))}
-	if l.toldS == 0 {
-		entry.WantedTokens = uint32(l.wantedTokens)
+// OutOfTimeToLoad reports whether a load is overdue, and the time that is left is needed to have the prompt read elsewhere, under a new salt.
+func (a *Account) OutOfTimeToLoad(nowS float64, t *Ticket) bool {
+	if !a.loadIsOverdue(nowS, t) || t.reuse.load.keepsSalt {
+		return false
 	}
-	l.toldS = max(waitS, l.toldS)
-	a.prefixes.fetched = append(a.prefixes.fetched, entry)
+	alone := pace{account: a, slowdown: slowdownSlack, stepS: a.profile.DecodeS(1) + a.profile.ReadKVS(float64(t.kvTokens()))}
+	readS := alone.stallS(prefillOf(&a.profile, 0, int(t.promptTokens+t.resumedAt)))
+	return t.firstDueS-nowS < readS+takeoverShare*a.classes[t.flow.Class()].FirstS
+}
+
+func (a *Account) tellWait(l *load) {
+	a.prefixes.fetched = append(a.prefixes.fetched, report.Fetched{Near: l.near, WantedTokens: uint32(l.wantedTokens), WaitS: float32(l.waitS), Overdue: l.overdue})
 }
 
 // judgeLoad takes the engine's count of the prompt's tokens that it did not read.
@@ -159,7 +175,7 @@ func (a *Account) judgeLoad(t *Ticket, cachedTokens int) {
 	}
 	found := min(max(cachedTokens-l.warmTokens, 0), wanted)
 	if !l.quick && l.waitS > 0 && 2*found > wanted { // only now is it known that the time was a load's
-		a.tellWait(l, l.waitS)
+		a.tellWait(l)
 	}
 	a.prefixes.fetched = append(a.prefixes.fetched, report.Fetched{Near: l.near, WantedTokens: uint32(wanted), Counted: true, FoundTokens: uint32(found)})
 }

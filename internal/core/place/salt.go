@@ -12,6 +12,13 @@ import (
 // queueTokens is the most that is taken to be ahead of a load on its two links: about two of the longest contexts.
 const queueTokens = 220_000
 
+const (
+	// A slow tier is tried by as many turns as instancesEachProbe instances get, but by no more than one in leastProbeOneIn.
+	instancesEachProbe, leastProbeOneIn = 8, 4
+	// Such a turn's target leaves probeSpareS beyond the time to read it.
+	probeSpareS = 4.0
+)
+
 // passageTo says how the request's context would come to an instance. The caller adds what follows from the search.
 func (s *Search) passageTo(i *instance) plan.Passage {
 	if s.request.Decoder != nil || s.pool.workers != nil { // the decoder's gate would salt the prompt, and the worker's engine cache it
@@ -47,10 +54,22 @@ func (s *Search) fetchOn(i *instance) plan.Fetch {
 // A moved answer has no time for a queue, and none to be read either, so it takes the way that is usually quicker.
 func (s *Search) crossesLinks(to *instance, far plan.Fetch) bool {
 	tokens := int(s.job.PromptTokens)
+	if current := s.placer.held.Plan; current != nil && current.SlowTier {
+		return s.probesTier(to, tokens)
+	}
 	if s.request.Recovery != nil && s.pool.long(tokens) {
 		return 2*far.LoadS(tokens) < to.spec.Profile.PrefillS(float64(tokens))
 	}
 	return far.LoadS(tokens+queueTokens) < s.request.Class.FirstTokenS(tokens)
+}
+
+// probesTier reports whether the request is one of the few that still try a slow tier, or nobody would see it mend.
+// Each has the time to give its load up, and to be read after all.
+func (s *Search) probesTier(to *instance, tokens int) bool {
+	r := &s.request
+	oneIn := uint64(max(len(s.pool.instances)/instancesEachProbe, leastProbeOneIn))
+	spareS := r.Class.FirstTokenS(tokens) - to.spec.Profile.PrefillS(float64(tokens))
+	return r.Recovery == nil && spareS > probeSpareS && mix(r.Conversation+uint64(r.PromptTokens))%oneIn == 0
 }
 
 // newSalt is one under which no other machine has any of the prompt. Short prompts share their machine's, and so the system prompts

@@ -14,11 +14,13 @@ type Passage struct {
 	Tied bool `cbor:"5,keyasint,omitempty"`
 	// Displaced is set if its home has turned it away. Any router would then send it elsewhere.
 	Displaced bool `cbor:"6,keyasint,omitempty"`
+	// KeepsSalt is set by a gate whose engine cannot be given another salt. The engine loads whatever its tier has, however long that takes.
+	KeepsSalt bool `cbor:"-"`
 }
 
-// Unsalted is the passage to an engine that cannot be given another salt. It loads whatever its tier has.
+// Unsalted is the passage to such an engine.
 func (p Passage) Unsalted() Passage {
-	p.Salt, p.Resalted = 0, false
+	p.Salt, p.Resalted, p.KeepsSalt = 0, false, true
 	return p
 }
 

@@ -92,6 +92,8 @@ type Plan struct {
 	CapsEndS float32 `cbor:",omitempty"`
 	// SharedTier is set once engines have been seen to load contexts that other machines had read.
 	SharedTier bool `cbor:",omitempty"`
+	// SlowTier is set while most loads are overdue. Routers then send only a few over links, and gates give up a load before it makes its request late.
+	SlowTier bool `cbor:",omitempty"`
 	// Rests is the revision of the ledger's rests. RestsEndS is the plan's age at which Resting machines wake by themselves.
 	Rests     uint64  `cbor:",omitempty"`
 	RestsEndS float32 `cbor:",omitempty"`

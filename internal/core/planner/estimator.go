@@ -13,15 +13,16 @@ import (
 
 // estimator turns reports and meter readings into a forecast.Estimate. It decides nothing.
 type estimator struct {
-	classes  fleet.Classes
-	roster   plan.Roster
-	machines []*machine
-	byName   map[string]*machine
-	racks    map[string]uint16
-	cordoned []string
-	routers  map[string]*routerState
-	pools    []*pool
-	feeds    []*feed
+	tierWatch tierWatch
+	classes   fleet.Classes
+	roster    plan.Roster
+	machines  []*machine
+	byName    map[string]*machine
+	racks     map[string]uint16
+	cordoned  []string
+	routers   map[string]*routerState
+	pools     []*pool
+	feeds     []*feed
 	// shared has, for each accelerator that several instances have, those instances.
 	shared [][]*instance
 	// identified is set if every gate is plan.Gate's Identified, so that shared lacks nothing.

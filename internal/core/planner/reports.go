@@ -39,6 +39,7 @@ func (e *estimator) Gate(nowS float64, gate report.Gate) {
 		}
 		if unbroken && state.Up {
 			i.pool.learn(i, state, sinceS)
+			e.tierWatch.learn(state, i.pool.tier.Shared)
 		}
 		if state.Up { // or else a gate reports its own tests as foreign work
 			i.foreignPeak.note(nowS, state.Foreign)

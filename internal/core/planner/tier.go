@@ -3,6 +3,7 @@ package planner
 import (
 	"cmp"
 
+	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
@@ -20,6 +21,11 @@ const (
 	chanceShare = 0.2
 	// A tier is taken to be shared once other machines have found sharedShare.
 	sharedShare = 0.5
+	// A tier is slow from when over slowShare of about the last watchedLoads are overdue, until under mendedShare are.
+	// That takes ten in a row. The record of times would take ten times as many, and the first of them would be late by then.
+	watchedLoads, slowShare, mendedShare = 8, 0.7, 0.3
+	// No load is expected to take over mostReadingShare of the time to read it, or one from a useless tier would never be overdue.
+	mostReadingShare = 0.5
 )
 
 // tierRecord is what a pool's engines have got from a tier. A successor gets it, however old its memory is.
@@ -27,6 +33,27 @@ type tierRecord struct {
 	Near, Far fetchRecord
 	// Shared is plan.Plan's SharedTier. It is never unset: a tier that is lost may come back with all that it had.
 	Shared bool
+}
+
+// tierWatch notices within a few loads that the site's tier has slowed, and that it has mended.
+type tierWatch struct {
+	overdueShare float64
+	shared, slow bool
+}
+
+// learn goes by the loads over links, if there are any. The others can be quick though the links are not.
+func (w *tierWatch) learn(state *report.Instance, shared bool) {
+	w.shared = w.shared || shared
+	for _, fetched := range state.Fetched {
+		switch {
+		case fetched.Counted, fetched.Near == w.shared, fetched.Overdue && fetched.WantedTokens > 0:
+		case fetched.Overdue:
+			w.overdueShare += (1 - w.overdueShare) / watchedLoads
+		default:
+			w.overdueShare -= w.overdueShare / watchedLoads
+		}
+	}
+	w.slow = w.overdueShare > slowShare || w.slow && w.overdueShare > mendedShare
 }
 
 // fetchRecord has fading sums of report.Fetched.
@@ -44,8 +71,10 @@ func (t *tierRecord) learn(state *report.Instance) {
 }
 
 // fetches are plan.Prices'.
-func (t *tierRecord) fetches() (near, far plan.Fetch) {
+func (t *tierRecord) fetches(profile *model.Profile) (near, far plan.Fetch) {
 	near, far = t.Near.fetch(), t.Far.fetch()
+	mostS := float32(mostReadingShare * profile.PrefillS(1))
+	near.TokenS, far.TokenS = min(near.TokenS, mostS), min(far.TokenS, mostS)
 	if near.Share < far.Share { // a machine's own memory is the first that a shared tier looks in
 		near = plan.Fetch{Share: far.Share, TokenS: cmp.Or(near.TokenS, far.TokenS)}
 	}
@@ -57,7 +86,7 @@ func (r *fetchRecord) add(f *report.Fetched) {
 	if f.Counted {
 		r.WantedTokens = keep*r.WantedTokens + float64(f.WantedTokens)
 		r.FoundTokens = keep*r.FoundTokens + float64(min(f.FoundTokens, f.WantedTokens))
-	} else if f.WaitS >= 0 {
+	} else if f.WantedTokens > 0 && f.WaitS >= 0 {
 		r.TimedTokens, r.WaitS = keep*r.TimedTokens+float64(f.WantedTokens), keep*r.WaitS+float64(f.WaitS)
 	}
 }

@@ -37,8 +37,10 @@ type Fetched struct {
 	Near bool `cbor:"1,keyasint,omitempty"`
 	// The engine lacked WantedTokens of it.
 	WantedTokens uint32 `cbor:"2,keyasint,omitempty"`
-	// One entry says that they took WaitS to come, or have yet to come after that.
+	// One entry says that they took WaitS to come.
 	WaitS float32 `cbor:"3,keyasint,omitempty"`
+	// Overdue is set if that was longer than its gate allowed. An entry with no tokens has then said so at once.
+	Overdue bool `cbor:"6,keyasint,omitempty"`
 	// The other has Counted set, and says that the engine did not have to read FoundTokens of them.
 	Counted     bool   `cbor:"4,keyasint,omitempty"`
 	FoundTokens uint32 `cbor:"5,keyasint,omitempty"`

@@ -47,6 +47,7 @@ type Account interface {
 	TooSlowFor(nowS float64, ticket *admit.Ticket) bool
 	Slowed(nowS float64, ticket *admit.Ticket)
 	Missed(nowS float64, ticket *admit.Ticket) bool
+	OutOfTimeToLoad(nowS float64, ticket *admit.Ticket) bool
 	Load() plan.Load
 	SetUp(up bool)
 	SetForeign(running, waiting int, kvShare float64)
@@ -91,6 +92,8 @@ type Instance struct {
 	up, stopping, keptPace bool
 	// tainted is set while a transfer that no request owns may write to the engine's memory.
 	tainted bool
+	// slowTier is plan.Plan's SlowTier.
+	slowTier bool
 	// stopped is set if a crowd of streams had stopped at the last Tick.
 	stopped bool
 	// writingS is how long its engine may stop to write the replies that it owed at the last Tick.
@@ -129,7 +132,9 @@ func (in *Instance) Runs() []*Run { return in.runs }
 
 // Waits reports whether a Tick could change anything even though every stream has tokens.
 func (in *Instance) Waits() bool {
-	waits := func(r *Run) bool { return !r.working() || r.readers == 0 || r.Ticket.ReliesOnHit() }
+	waits := func(r *Run) bool {
+		return !r.working() || r.readers == 0 || r.Ticket.ReliesOnHit() || r.Ticket.WaitsForTier()
+	}
 	return in.engine.State() != health.Up || in.stopped || slices.ContainsFunc(in.runs, waits)
 }
 
@@ -437,7 +442,8 @@ func (in *Instance) Tick(now Now) (checks health.Checks, ended []*Run) {
 			r.cause = fleet.CauseEngineSlow
 			in.account.Slowed(now.S, r.Ticket)
 		}
-		if r.cause == "" && r.state == Prefilling && in.timesAreSound(now, r) && in.account.Missed(now.S, r.Ticket) {
+		if r.cause == "" && r.state == Prefilling && in.timesAreSound(now, r) && in.account.Missed(now.S, r.Ticket) ||
+			r.cause == "" && in.givesUpLoad(now, r) {
 			r.cause = fleet.CauseCacheMissed
 		}
 		if r.cause != "" {
@@ -461,6 +467,7 @@ func (in *Instance) review(now Now) health.Need {
 		if r.state == Prefilling {
 			r.firstS = max(r.firstS, gaugeMargin*heldS)
 		}
+		need.Gauges = need.Gauges || in.slowTier && r.state == Prefilling && r.Ticket.WaitsForTier()
 		if r.state == Prefilling && in.lags(now, r) {
 			r.lagged, need.Gauges = true, true
 		}

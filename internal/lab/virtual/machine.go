@@ -263,6 +263,7 @@ func (in *instance) tick() {
 		}
 		in.world.readAllButLast(in)
 		now := in.now()
+		in.state.FollowPlan(in.machine.held)
 		checks, ended := in.state.Tick(now)
 		for _, state := range ended {
 			state.Owner.(*reservation).settle()

@@ -129,9 +129,9 @@ func (res *reservation) submit() {
 	in.runs = append(in.runs,
 		tally{reservation: res, ticket: res.state.Ticket, told: -1, shown: int32(res.shownTokens), followWithin: res.followWithin()})
 	in.watch()
-	if ticket := res.state.Ticket; ticket.ReliesOnHit() {
+	if ticket := res.state.Ticket; ticket.ReliesOnHit() || ticket.WaitsForTier() {
 		in.world.after(2*run.TickS, func() { // no miss shows sooner
-			if ticket.ReliesOnHit() && !in.ticking {
+			if (ticket.ReliesOnHit() || ticket.WaitsForTier()) && !in.ticking {
 				in.tick()
 			}
 		})

@@ -164,7 +164,10 @@ func (in *instance) tick() {
 	}
 	var checks health.Checks
 	var ended []*core.Run
-	in.update(func(now core.Now) { checks, ended = in.state.Tick(now) })
+	in.update(func(now core.Now) {
+		in.state.FollowPlan(in.gate.feed.View().Held)
+		checks, ended = in.state.Tick(now)
+	})
 	for _, state := range ended {
 		state.Owner.(*run).endedByTick()
 	}

@@ -166,6 +166,9 @@ func (h *History) learn(cause fleet.Cause) (afterS float64) {
 	case fleet.CauseErrored:
 		lessons.Avoid = h.suspect
 	case fleet.CauseCacheMissed: // the same instance may take it at its whole length, once it has the slack
+		if place := h.run.Place; place != nil && place.Passage.Fetch.Share > 0 { // its load was given up, and no next run may wait for another
+			j.Cached = prefix.Found{Salt: j.Site.Random.Uint64() | 1}
+		}
 		lessons.OnTime = !j.ClaimsEarlierTry()
 	case fleet.CauseEngineSlow:
 		lessons.Avoid, lessons.OnTime = h.suspect, !j.ClaimsEarlierTry()

@@ -1,0 +1,24 @@
+package run
+
+import "github.com/ebbgate/ebbgate/internal/core/plan"
+
+// A load from a cache tier may queue for seconds and still be on time, and no gate can tell that from a tier that has slowed.
+// So a load is given up only while the planner, which hears of them all, says that the tier is slow.
+
+// FollowPlan takes the gate's latest plan, before a Tick.
+func (in *Instance) FollowPlan(held plan.Held) { in.slowTier = held.Plan != nil && held.Plan.SlowTier }
+
+// givesUpLoad reports whether a run must leave to be read elsewhere. One whose load has failed is being read already, and stays.
+// So the engine must have passed it over, or show all such runs as waiting.
+func (in *Instance) givesUpLoad(now Now, r *Run) bool {
+	if !in.slowTier || r.state != Prefilling || !in.account.OutOfTimeToLoad(now.S, r.Ticket) {
+		return false
+	}
+	unread := 0
+	for _, other := range in.runs {
+		if other.state == Prefilling && !other.Ticket.Decodes() {
+			unread += int(other.sequences)
+		}
+	}
+	return in.queue.served[maxOvertakers-1] > r.committedS || in.engine.OwnWaiting() >= unread
+}
