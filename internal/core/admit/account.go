@@ -237,6 +237,9 @@ func (a *Account) Propose(nowS float64, proposal Proposal, current plan.Held, se
 			return nil, fleet.RefusedClosed
 		}
 	}
+	if !proposal.LastResort && a.risksSlowTier(nowS, &candidate, current) {
+		return nil, fleet.RefusedClosed
+	}
 	if proposal.Workers {
 		a.considerWorkers(&candidate)
 	}

@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
@@ -150,12 +151,22 @@ func (a *Account) tellOverdueLoads(nowS float64) {
 
 // OutOfTimeToLoad reports whether a load is overdue, and the time that is left is needed to have the prompt read elsewhere, under a new salt.
 func (a *Account) OutOfTimeToLoad(nowS float64, t *Ticket) bool {
-	if !a.loadIsOverdue(nowS, t) || t.reuse.load.keepsSalt {
+	return a.loadIsOverdue(nowS, t) && !t.reuse.load.keepsSalt && nowS > a.lastLeavingS(t)
+}
+
+// lastLeavingS is the latest time at which a request can leave, and be read on time beside other answers.
+func (a *Account) lastLeavingS(t *Ticket) float64 {
+	busy := pace{account: a, slowdown: slowdownSlack, stepS: t.perTokenS}
+	readS := busy.stallS(prefillOf(&a.profile, 0, int(t.promptTokens+t.resumedAt)))
+	return t.firstDueS - readS - takeoverShare*a.classes[t.flow.Class()].FirstS
+}
+
+// risksSlowTier reports whether a candidate would wait for a tier that is slow, with no time to give that up.
+func (a *Account) risksSlowTier(nowS float64, candidate *Ticket, current plan.Held) bool {
+	if !current.SlowTier() || candidate.wantedTokens() == 0 || !candidate.mayLoad() || candidate.reuse.load.keepsSalt {
 		return false
 	}
-	alone := pace{account: a, slowdown: slowdownSlack, stepS: a.profile.DecodeS(1) + a.profile.ReadKVS(float64(t.kvTokens()))}
-	readS := alone.stallS(prefillOf(&a.profile, 0, int(t.promptTokens+t.resumedAt)))
-	return t.firstDueS-nowS < readS+takeoverShare*a.classes[t.flow.Class()].FirstS
+	return nowS+float64(candidate.reuse.load.allowedS)+a.owed.s > a.lastLeavingS(candidate)
 }
 
 func (a *Account) tellWait(l *load) {

@@ -35,7 +35,11 @@ func (s *Search) passageTo(i *instance) plan.Passage {
 			passage.Fetch = prices.Near
 		}
 	}
-	if current.SharedTier && !passage.Near && (prices == nil || !s.crossesLinks(i, prices.Far)) {
+	resalts := current.SharedTier && (prices == nil || !s.crossesLinks(i, prices.Far))
+	if passage.Near { // it needs no link, but the machine's own part of a slow tier may be slow too
+		resalts = current.SlowTier && found.Place.Index != i.index && s.pool.long(found.Tokens) && !s.probesTier(i, int(s.job.PromptTokens))
+	}
+	if resalts {
 		passage.Salt = s.newSalt(i)
 		passage.Resalted = found.Read.Tokens > 0 || found.Tokens > 0
 	}
@@ -54,7 +58,7 @@ func (s *Search) fetchOn(i *instance) plan.Fetch {
 // A moved answer has no time for a queue, and none to be read either, so it takes the way that is usually quicker.
 func (s *Search) crossesLinks(to *instance, far plan.Fetch) bool {
 	tokens := int(s.job.PromptTokens)
-	if current := s.placer.held.Plan; current != nil && current.SlowTier {
+	if s.placer.held.SlowTier() {
 		return s.probesTier(to, tokens)
 	}
 	if s.request.Recovery != nil && s.pool.long(tokens) {

@@ -31,3 +31,6 @@ const untimedTokenS = 20e-6
 func (f Fetch) LoadS(tokens int) float64 {
 	return float64(cmp.Or(f.TokenS, untimedTokenS)) * float64(tokens)
 }
+
+// SlowTier is the plan's, however old that is.
+func (h Held) SlowTier() bool { return h.Plan != nil && h.Plan.SlowTier }

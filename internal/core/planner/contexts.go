@@ -93,7 +93,7 @@ func (p *pool) followContexts(elapsedS float64) {
 	}
 	p.HasContexts, p.Priced = true, share > pricedShare || p.Priced && share > unpricedShare
 	p.WaitedTokens = m.WaitedTokens / mixS
-	p.Near, p.Far = p.tier.fetches(&p.Typical)
+	p.Near, p.Far = p.tier.fetches()
 
 	tied := 0.0
 	for _, i := range p.usable {

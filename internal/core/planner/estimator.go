@@ -122,6 +122,7 @@ func (e *estimator) observePower(nowS, elapsedS float64, commanded bool) {
 	total := metering.Draw{Guessed: e.guessing(nowS)}
 	for _, p := range e.pools {
 		p.unchecked = commanded && e.power.Blind() && !total.Guessed
+		p.tier.age(elapsedS, &p.Typical, e.tierWatch.slow)
 		readings := p.observe(nowS, elapsedS, &e.contact, e.silentW)
 		e.power.Calibrate(&p.gains, readings, len(p.all), elapsedS)
 		total.Add(p.draw)

@@ -24,8 +24,9 @@ const (
 	// A tier is slow from when over slowShare of about the last watchedLoads are overdue, until under mendedShare are.
 	// That takes ten in a row. The record of times would take ten times as many, and the first of them would be late by then.
 	watchedLoads, slowShare, mendedShare = 8, 0.7, 0.3
-	// No load is expected to take over mostReadingShare of the time to read it, or one from a useless tier would never be overdue.
-	mostReadingShare = 0.5
+	// Few prompts can wait for a tier that takes over usefulShare of the time to read them, so nothing might ever correct such a record.
+	// It falls back to that share, with a time constant of retryS.
+	usefulShare, retryS = 0.5, 120.0
 )
 
 // tierRecord is what a pool's engines have got from a tier. A successor gets it, however old its memory is.
@@ -70,11 +71,20 @@ func (t *tierRecord) learn(state *report.Instance) {
 	}
 }
 
+// age lets time pass. While the tier is slow its times are kept useful at once, or a load that tries it would never be overdue.
+func (t *tierRecord) age(elapsedS float64, profile *model.Profile, slow bool) {
+	keep := numeric.Fade(elapsedS, retryS)
+	if slow {
+		keep = 0
+	}
+	for _, r := range []*fetchRecord{&t.Near, &t.Far} {
+		r.WaitS = max(keep*r.WaitS, min(r.WaitS, usefulShare*profile.PrefillS(r.TimedTokens)))
+	}
+}
+
 // fetches are plan.Prices'.
-func (t *tierRecord) fetches(profile *model.Profile) (near, far plan.Fetch) {
+func (t *tierRecord) fetches() (near, far plan.Fetch) {
 	near, far = t.Near.fetch(), t.Far.fetch()
-	mostS := float32(mostReadingShare * profile.PrefillS(1))
-	near.TokenS, far.TokenS = min(near.TokenS, mostS), min(far.TokenS, mostS)
 	if near.Share < far.Share { // a machine's own memory is the first that a shared tier looks in
 		near = plan.Fetch{Share: far.Share, TokenS: cmp.Or(near.TokenS, far.TokenS)}
 	}

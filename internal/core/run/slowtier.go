@@ -6,7 +6,7 @@ import "github.com/ebbgate/ebbgate/internal/core/plan"
 // So a load is given up only while the planner, which hears of them all, says that the tier is slow.
 
 // FollowPlan takes the gate's latest plan, before a Tick.
-func (in *Instance) FollowPlan(held plan.Held) { in.slowTier = held.Plan != nil && held.Plan.SlowTier }
+func (in *Instance) FollowPlan(held plan.Held) { in.slowTier = held.SlowTier() }
 
 // givesUpLoad reports whether a run must leave to be read elsewhere. One whose load has failed is being read already, and stays.
 // So the engine must have passed it over, or show all such runs as waiting.
