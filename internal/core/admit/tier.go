@@ -62,15 +62,17 @@ func (a *Account) withLoad(t *Ticket, proposal *Proposal, promptTokens int, inMe
 		l.wantedTokens = wanted
 		all.likely = max(all.likely, l.warmTokens+int(share*float32(wanted)))
 	}
-	if !l.offered || earlierTokens-all.countedOn < leastLoadTokens {
+	if !l.offered {
 		return all
 	}
 	queuedTokens := 0
 	for other := range a.unread {
 		queuedTokens += other.wantedTokens()
 	}
-	usualS := float32(passage.Fetch.LoadS(earlierTokens - all.countedOn))
-	if l.allowedS = loadMargin*usualS + float32(passage.Fetch.LoadS(queuedTokens)); share < reliableShare {
+	doubtedTokens := earlierTokens - all.countedOn
+	usualS := float32(passage.Fetch.LoadS(max(doubtedTokens, leastLoadTokens)))
+	l.allowedS = loadMargin*usualS + float32(passage.Fetch.LoadS(queuedTokens))
+	if share < reliableShare || doubtedTokens < leastLoadTokens {
 		return all
 	}
 	l.usualS, t.fetchS, t.spansPause = usualS, l.allowedS, true
@@ -134,24 +136,24 @@ func (t *Ticket) WaitsForTier() bool {
 	return t.stage == prefilling && !t.unstreamed && t.reuse != nil && t.reuse.load.allowedS > 0
 }
 
-// loadIsOverdue reports whether a request has waited for its context beyond the allowance, and beyond all the reading that is owed.
-func (a *Account) loadIsOverdue(nowS float64, t *Ticket) bool {
-	return t.WaitsForTier() && a.waitedForLoadS(nowS, t) > float64(t.reuse.load.allowedS)+a.owed.s
+// hasWaited reports whether a request has waited for its context for a share of its allowance, beyond all the reading that is owed.
+func (a *Account) hasWaited(nowS float64, t *Ticket, share float64) bool {
+	return t.WaitsForTier() && a.waitedForLoadS(nowS, t) > share*float64(t.reuse.load.allowedS)+a.owed.s
 }
 
 // tellOverdueLoads reports each once, since a load from a tier that has slowed may not end for a long time.
 func (a *Account) tellOverdueLoads(nowS float64) {
 	for t := range a.unread {
-		if t.teachesTier() && !t.reuse.load.overdue && a.loadIsOverdue(nowS, t) {
+		if t.teachesTier() && !t.reuse.load.overdue && a.hasWaited(nowS, t, 1) {
 			t.reuse.load.overdue = true
 			a.prefixes.fetched = append(a.prefixes.fetched, report.Fetched{Near: t.reuse.load.near, Overdue: true})
 		}
 	}
 }
 
-// OutOfTimeToLoad reports whether a load is overdue, and the time that is left is needed to have the prompt read elsewhere, under a new salt.
+// OutOfTimeToLoad reports whether a load has had its usual time, and the time that is left is needed to have the prompt read elsewhere, under a new salt.
 func (a *Account) OutOfTimeToLoad(nowS float64, t *Ticket) bool {
-	return a.loadIsOverdue(nowS, t) && !t.reuse.load.keepsSalt && nowS > a.lastLeavingS(t)
+	return a.hasWaited(nowS, t, 1.0/loadMargin) && !t.reuse.load.keepsSalt && nowS > a.lastLeavingS(t)
 }
 
 // lastLeavingS is the latest time at which a request can leave, and be read on time beside other answers.
@@ -166,7 +168,7 @@ func (a *Account) risksSlowTier(nowS float64, candidate *Ticket, current plan.He
 	if !current.SlowTier() || candidate.wantedTokens() == 0 || !candidate.mayLoad() || candidate.reuse.load.keepsSalt {
 		return false
 	}
-	return nowS+float64(candidate.reuse.load.allowedS)+a.owed.s > a.lastLeavingS(candidate)
+	return nowS+float64(candidate.reuse.load.allowedS)/loadMargin+a.owed.s > a.lastLeavingS(candidate)
 }
 
 func (a *Account) tellWait(l *load) {

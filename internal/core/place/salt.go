@@ -35,11 +35,7 @@ func (s *Search) passageTo(i *instance) plan.Passage {
 			passage.Fetch = prices.Near
 		}
 	}
-	resalts := current.SharedTier && (prices == nil || !s.crossesLinks(i, prices.Far))
-	if passage.Near { // it needs no link, but the machine's own part of a slow tier may be slow too
-		resalts = current.SlowTier && found.Place.Index != i.index && s.pool.long(found.Tokens) && !s.probesTier(i, int(s.job.PromptTokens))
-	}
-	if resalts {
+	if current.SharedTier && !passage.Near && (prices == nil || !s.crossesLinks(i, prices.Far)) {
 		passage.Salt = s.newSalt(i)
 		passage.Resalted = found.Read.Tokens > 0 || found.Tokens > 0
 	}
@@ -78,9 +74,11 @@ func (s *Search) probesTier(to *instance, tokens int) bool {
 
 // newSalt is one under which no other machine has any of the prompt. Short prompts share their machine's, and so the system prompts
 // that it has cached. A long one may have carried that salt to another machine in an earlier turn, so it needs one of its own.
+// So does a request that has run already, which may have given up a load under that salt.
 func (s *Search) newSalt(i *instance) uint64 {
 	salt := uint64(crc32.ChecksumIEEE([]byte(i.member.Name))) + 1
-	if found := &s.request.Found; s.pool.long(max(found.Tokens, found.Read.Tokens)) {
+	found := &s.request.Found
+	if hasRun := found.Salt != 0 && found.Tokens == 0; hasRun || s.pool.long(found.Tokens) {
 		salt += mix(found.Salt) + s.request.Conversation
 	}
 	return mix(salt)
