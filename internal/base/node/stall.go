@@ -18,6 +18,8 @@ const (
 	unreadTimeout = time.Second
 	// skippedBytes is the longest body that SkipBody reads.
 	skippedBytes = 1 << 20
+	// mostOwedBytes keeps one large body from counting as a queue.
+	mostOwedBytes = 1 << 20
 	// Each writeBytes of a reply has a deadline, which is moved at most once a deadlineStep.
 	writeBytes   = 64 << 10
 	deadlineStep = time.Second
@@ -46,12 +48,13 @@ func dropStalled(next http.Handler, visit *lobby.Visit, w http.ResponseWriter, r
 		reply.finish()
 		return
 	}
-	body := &timedBody{ReadCloser: r.Body, control: control}
-	body.extendDeadline(bodyTimeout)
-	reply.body = body
-	timed := *r // net/http looks at the type of the original's body
-	timed.Body = body
-	next.ServeHTTP(reply, &timed)
+	body := &timedBody{ReadCloser: r.Body, control: control, conn: reply.conn, declaredBytes: r.ContentLength}
+	defer body.owe(0)
+	reply.body, r.Body = body, body
+	if !reply.multiplexed { // where net/http itself may read the body
+		body.extendDeadline(bodyTimeout)
+	}
+	next.ServeHTTP(reply, r)
 	reply.finish()
 	switch {
 	case body.whole:
@@ -61,8 +64,8 @@ func dropStalled(next http.Handler, visit *lobby.Visit, w http.ResponseWriter, r
 	// net/http resets the stream when this returns, and Python then loses the reply. Other clients stop sending at a refusal,
 	// so a wait for their body would only delay the reply's end.
 	case mayBePython(r):
-		defer context.AfterFunc(r.Context(), func() { _ = r.Body.Close() })()
-		drain(r.Body, control.SetReadDeadline)
+		defer context.AfterFunc(r.Context(), func() { _ = body.Close() })()
+		drain(body.ReadCloser, control.SetReadDeadline)
 	}
 }
 
@@ -79,13 +82,25 @@ func SkipBody(w http.ResponseWriter, r *http.Request) {
 type timedBody struct {
 	io.ReadCloser
 	control  *http.ResponseController
+	conn     *conn
 	due, set time.Time
+	// owedBytes is set while the body is being read.
+	declaredBytes, owedBytes int64
 	// whole is set at the body's end, and handlerDeadline once the handler has set a deadline of its own.
 	whole, handlerDeadline bool
 }
 
 func (b *timedBody) Read(into []byte) (int, error) {
+	if b.set.IsZero() && !b.handlerDeadline {
+		b.extendDeadline(bodyTimeout)
+	}
+	if !b.whole {
+		b.owe(min(max(b.declaredBytes, 0), mostOwedBytes))
+	}
 	n, err := b.ReadCloser.Read(into)
+	if err != nil {
+		b.owe(0)
+	}
 	switch {
 	case b.whole, b.handlerDeadline && err == nil:
 	case err == io.EOF:
@@ -95,6 +110,21 @@ func (b *timedBody) Read(into []byte) (int, error) {
 		b.extendDeadline(time.Duration(n) * time.Second / leastBytesPerS)
 	}
 	return n, err
+}
+
+func (b *timedBody) owe(bytes int64) {
+	if bytes != b.owedBytes {
+		b.conn.uploadingBytes.Add(bytes - b.owedBytes)
+		b.owedBytes = bytes
+	}
+}
+
+// UploadingBytes is about the size of the bodies that are being read on a request's connection.
+func UploadingBytes(r *http.Request) int64 {
+	if Conn(r.Context()) == nil {
+		return 0
+	}
+	return connOf(r.Context()).uploadingBytes.Load()
 }
 
 func (b *timedBody) extendDeadline(credit time.Duration) {
@@ -118,9 +148,8 @@ type timedWriter struct {
 	handlerDeadline bool
 	armedAt         time.Time
 	body            *timedBody
-	// visit is set for HTTP/2.
-	visit   *lobby.Visit
-	refused bool
+	visit           *lobby.Visit
+	refused         bool
 	// releases are AfterReply's.
 	releases []func()
 }
@@ -147,7 +176,7 @@ func (w *timedWriter) WriteHeader(status int) {
 }
 
 func (w *timedWriter) arm() {
-	if w.visit != nil && !w.visit.MayWait(w.refused) {
+	if w.multiplexed && !w.visit.MayWait(w.refused) {
 		_ = w.control.SetWriteDeadline(time.Now().Add(unchargedTimeout))
 	} else if time.Since(w.armedAt) > deadlineStep {
 		w.armedAt = time.Now()
@@ -170,7 +199,7 @@ func (w *timedWriter) timed(write func() error) error {
 	}
 	w.arm()
 	err := write()
-	if w.multiplexed {
+	if w.multiplexed && !w.refused { // nothing follows a refusal
 		w.armedAt = time.Time{}
 		_ = w.control.SetWriteDeadline(time.Time{})
 	}
