@@ -70,18 +70,39 @@ func TestAHitInKVMemoryAndANewSaltSayNothingOfATier(t *testing.T) {
 	assert.InDelta(t, 60_500, state.Started[2].MissedTokens, 1)
 }
 
-func TestALoadThatDoesNotEndIsReportedAsItWaits(t *testing.T) {
+func TestALoadThatDoesNotEndIsReportedAndCanLeaveInTime(t *testing.T) {
 	r := newRig(plan.Open, 500)
 	ticket, _ := r.proposal(readElsewhere(1, 60_000, goodTier))
 	r.Commit(r.nowS, ticket)
+	sentS := r.nowS
 	var fetched []report.Fetched
-	for range 35 {
-		r.nowS += 0.2
+	for !r.OutOfTimeToLoad(r.nowS, ticket) {
+		r.nowS += 0.1
 		fetched = append(fetched, r.Report(r.nowS).Fetched...)
 		require.False(t, r.Lags(r.nowS, ticket) || r.Missed(r.nowS, ticket), "a queue on a link is no fault of the engine's")
+		require.Less(t, r.nowS-sentS, 10-4.8-0.5, "its target is 10 s, and reading it takes 4.8")
 	}
-	assert.Greater(t, tierShown(fetched).TokenS, 5*goodTier.TokenS)
-	assert.Less(t, len(fetched), 5)
+	assert.Greater(t, r.nowS-sentS, 3.0)
+	assert.Equal(t, []report.Fetched{{Overdue: true}}, fetched)
+}
+
+func TestALoadIsNotGivenUpWhereANewSaltWouldNotHelp(t *testing.T) {
+	r := newRig(plan.Open, 500)
+	proposal := readElsewhere(1, 60_000, goodTier)
+	proposal.Passage = proposal.Passage.Unsalted()
+	ticket, _ := r.proposal(proposal)
+	r.Commit(r.nowS, ticket)
+	assert.False(t, r.OutOfTimeToLoad(r.nowS+8, ticket))
+}
+
+func TestNoLoadFromASlowTierBeginsWithoutTheTimeToGiveItUp(t *testing.T) {
+	r := newRig(plan.Open, 500)
+	fresh, waited := readElsewhere(1, 60_000, goodTier), readElsewhere(1, 60_000, goodTier)
+	waited.FirstLeftS = 7
+	assert.Equal(t, fleet.Admitted, r.refusal(waited))
+	r.plan.SlowTier = true
+	assert.Equal(t, fleet.RefusedClosed, r.refusal(waited))
+	assert.Equal(t, fleet.Admitted, r.refusal(fresh))
 }
 
 func TestDeadlinesSurviveTheFailureOfEveryLoad(t *testing.T) {

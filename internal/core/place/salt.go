@@ -25,8 +25,8 @@ func (s *Search) passageTo(i *instance) plan.Passage {
 		return plan.Passage{}
 	}
 	found, current := &s.request.Found, s.placer.held.Plan
-	passage := plan.Passage{Near: found.Place.Gate == i.member.Name, Salt: found.Salt}
-	if current == nil {
+	passage := plan.Passage{Near: found.Place.Gate == i.member.Name, Salt: found.Salt, Resalted: found.Resalted}
+	if current == nil || found.Resalted {
 		return passage
 	}
 	prices := current.Pools[i.spec.Pool].Prices
@@ -74,11 +74,9 @@ func (s *Search) probesTier(to *instance, tokens int) bool {
 
 // newSalt is one under which no other machine has any of the prompt. Short prompts share their machine's, and so the system prompts
 // that it has cached. A long one may have carried that salt to another machine in an earlier turn, so it needs one of its own.
-// So does a request that has run already, which may have given up a load under that salt.
 func (s *Search) newSalt(i *instance) uint64 {
 	salt := uint64(crc32.ChecksumIEEE([]byte(i.member.Name))) + 1
-	found := &s.request.Found
-	if hasRun := found.Salt != 0 && found.Tokens == 0; hasRun || s.pool.long(found.Tokens) {
+	if found := &s.request.Found; s.pool.long(max(found.Tokens, found.Read.Tokens)) {
 		salt += mix(found.Salt) + s.request.Conversation
 	}
 	return mix(salt)

@@ -67,3 +67,24 @@ func TestAMovedAnswerLoadsItsContextUnlessReadingIsQuicker(t *testing.T) {
 	assert.Equal(t, plan.Passage{Fetch: farFetch, Salt: earlierSalt}, passage(sharingSite(farFetch), moved, "gate-4"))
 	assert.True(t, passage(sharingSite(plan.Fetch{Share: 1, TokenS: 150e-6}), moved, "gate-4").Resalted)
 }
+
+func TestOnlyAFewLongTurnsTryATierThatHasSlowed(t *testing.T) {
+	placer := sharingSite(farFetch)
+	placer.held.Plan.SlowTier = true
+	loads := func(tokens int) (count int) {
+		for conversation := range uint64(600) {
+			request := readTurn(tokens)
+			if request.Conversation = conversation; !passage(placer, request, "gate-4").Resalted {
+				count++
+			}
+		}
+		return count
+	}
+	assert.InDelta(t, 100, loads(80_000), 30)
+	assert.Zero(t, loads(30_000))
+}
+
+func TestARequestThatHasGivenUpALoadKeepsItsNewSalt(t *testing.T) {
+	request := Request{Class: large, PromptTokens: 3000, Found: prefix.Found{Salt: earlierSalt, Resalted: true}}
+	assert.Equal(t, plan.Passage{Salt: earlierSalt, Resalted: true}, passage(sharingSite(farFetch), request, "gate-4"))
+}

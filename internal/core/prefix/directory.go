@@ -71,6 +71,8 @@ type Found struct {
 	// Read is how much of those some engine has read, under Salt.
 	Read Read   `cbor:",omitzero"`
 	Salt uint64 `cbor:",omitempty"`
+	// Resalted is set by a router that has since drawn a new Salt, under which nothing has been read.
+	Resalted bool `cbor:"-"`
 }
 
 // Directory is one gate's share of the site's entries: those of the conversations that hash to it. Its zero value is empty.

@@ -28,19 +28,17 @@ func playAgents(t *testing.T, s *scenario.Scenario) *score.Report {
 	return report
 }
 
-// agentsViolations bounds what AG1 and AG2 may cause in a small run of a scenario. Any other kind of violation fails.
-// The most that were measured are 3 wrong figures, and 1 move, or 7 over slow links. A failing tier made 5 requests late.
+// agentsViolations bounds what a small run of a scenario may show. Any other kind of violation fails.
+// Status can misstate a cut that is short. A queue on a link has no bound, and a small site is slow to notice that its tier has slowed.
 func agentsViolations(name string) tolerated {
-	moves, late := 4, 4
+	late := 4
 	switch name {
 	case "agents/no-tier":
-		moves, late = 0, 0
-	case "agents/slow-links":
-		moves, late = 20, 15
-	case "agents/tier-fails":
+		late = 0
+	case "agents/slow-links", "agents/tier-fails":
 		late = 15
 	}
-	return tolerated{score.Dishonest: 6, score.Moved: moves, score.Doubled: moves, score.Late: late}
+	return tolerated{score.Dishonest: 6, score.Late: late}
 }
 
 func TestNoScenarioOfAgentsLosesOrSpoilsAnAnswer(t *testing.T) {
@@ -75,5 +73,5 @@ func TestALoadFromATierIsNotTakenForASlowEngine(t *testing.T) {
 	s := load(t, "agents/slow-links", 0.02)
 	s.DurationS, s.Events = 600, nil
 	report := playAgents(t, s)
-	knownbug.Expect(t, "AG2", func(t knownbug.T) { assert.Zero(t, countOf(score.Moved, report.Violations)) })
+	assert.Zero(t, countOf(score.Moved, report.Violations))
 }

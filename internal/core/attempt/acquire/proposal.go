@@ -126,7 +126,11 @@ func (s *Search) nextTokenLeftS() float64 {
 	if !j.InGap() {
 		return j.FirstLeftS()
 	}
-	dueS := j.ArrivedS + j.QueuedS + j.Class.FirstTokenS(j.PromptTokens) + float64(j.Progress.Tokens)*j.Class.PerTokenS()
+	tokens := j.PromptTokens
+	if density := j.Cached.Read.Density; density > 0 && density < 1 { // the target goes by the engine's count, and no gate corrects a recovery's
+		tokens = int(density * float32(tokens))
+	}
+	dueS := j.ArrivedS + j.QueuedS + j.Class.FirstTokenS(tokens) + float64(j.Progress.Tokens)*j.Class.PerTokenS()
 	if leftS := dueS - j.NowS - job.TransitS - j.Site.Senses.DelayS(); s.wants.OnTime && leftS > 0 {
 		return leftS
 	}

@@ -167,7 +167,7 @@ func (h *History) learn(cause fleet.Cause) (afterS float64) {
 		lessons.Avoid = h.suspect
 	case fleet.CauseCacheMissed: // the same instance may take it at its whole length, once it has the slack
 		if place := h.run.Place; place != nil && place.Passage.Fetch.Share > 0 { // its load was given up, and no next run may wait for another
-			j.Cached = prefix.Found{Salt: j.Site.Random.Uint64() | 1}
+			j.Cached = prefix.Found{Read: j.Cached.Read, Salt: j.Site.Random.Uint64() | 1, Resalted: true}
 		}
 		lessons.OnTime = !j.ClaimsEarlierTry()
 	case fleet.CauseEngineSlow:
