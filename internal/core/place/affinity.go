@@ -35,7 +35,6 @@ const (
 // affinity is what a placer remembers of recent requests.
 type affinity struct {
 	recentTokens, returningTokens float64
-	others                        others
 }
 
 // Follows counts a new request. It reports whether to ask a directory for its home, and whether to tell one where it goes.
@@ -78,7 +77,7 @@ type context struct {
 func (s *Search) findContext() {
 	found := &s.request.Found
 	s.context.keep = s.pool.readers().keeps(&s.request, &s.expect.Profile)
-	home := s.placer.instanceAt(found.Place, s.context.keep)
+	home := s.placer.instanceAt(found.Place)
 	s.context.home = home
 	if home != nil && found.AgeS < prefix.KeepS(&home.spec.Profile) {
 		s.expect.ReturnedTokens = uint32(s.savedTokens())

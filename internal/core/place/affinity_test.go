@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/ebbgate/ebbgate/internal/core/campus"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/prefix"
@@ -134,7 +135,7 @@ func TestLoneRequestsUseTheDirectoryOnlyIfLongOrAmongConversations(t *testing.T)
 }
 
 func TestALongContextReachesAHomeOutsideItsRoutersSubset(t *testing.T) {
-	placer, _ := site(1, 3*MaxGates, plan.Open)
+	placer, _ := site(1, 3*campus.WindowGates, plan.Open)
 	for _, member := range placer.roster.Members {
 		member.Instances[0].Profile = profiles.Larkspur(fleet.Large)
 	}

@@ -36,11 +36,15 @@ func (p *Placer) markCanaries(pool *pool) {
 	}
 	pool.revisions = revisions
 	for _, i := range pool.instances {
-		i.canary = 0
-		if pool.hasCanaries() {
-			i.canary = canaryAt(&revisions, revisions.Weights.Of(i.spec.Revision))
-		}
+		i.canary = pool.canaryOf(i.spec)
 	}
+}
+
+func (p *pool) canaryOf(spec *plan.Instance) canaryID {
+	if !p.hasCanaries() {
+		return 0
+	}
+	return canaryAt(&p.revisions, p.revisions.Weights.Of(spec.Revision))
 }
 
 func (p *pool) hasCanaries() bool { return len(p.revisions.Weights) > 0 }

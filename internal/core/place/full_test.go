@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/ebbgate/ebbgate/internal/core/campus"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
@@ -18,7 +19,7 @@ func refusalCost(placer *Placer, promptTokens int) int {
 
 func TestARefusalInAnOverloadCostsTheSameOnAnySizeOfPool(t *testing.T) {
 	var costs []int
-	for _, machines := range []int{50, 200, MaxGates} {
+	for _, machines := range []int{50, 200, campus.WindowGates} {
 		placer, current := site(1, machines, plan.Open)
 		current.Cut = &plan.Cut{CommandID: "cut", LeftS: 100}
 		assert.Greater(t, refusalCost(placer, 100), machines, "the first refusal follows a whole search")
@@ -30,27 +31,27 @@ func TestARefusalInAnOverloadCostsTheSameOnAnySizeOfPool(t *testing.T) {
 }
 
 func TestAShortSearchGoesPastTheEmptiestOnceTheyHaveFilled(t *testing.T) {
-	placer, _ := site(1, MaxGates, plan.Open)
+	placer, _ := site(1, campus.WindowGates, plan.Open)
 	pool := placer.poolNamed(fleet.Large)
 	for range 3 {
 		pool.fullness.add(nowS, 100)
 	}
 	order := placer.emptiestOf(nowS, pool)
-	for _, filled := range order[:MaxGates-1] {
+	for _, filled := range order[:campus.WindowGates-1] {
 		filled.heard, filled.heardAtS = plan.FullLoad, nowS
 	}
 	proposals, _ := exhaust(placer, Request{Class: large, PromptTokens: 100}, fleet.RefusedPrefill)
-	assert.Equal(t, order[MaxGates-1].slot, proposals[len(proposals)-1].Slot)
+	assert.Equal(t, order[campus.WindowGates-1].slot, proposals[len(proposals)-1].Slot)
 }
 
 func TestAMovedAnswerSearchesAllOfAFullPool(t *testing.T) {
-	placer, _ := site(1, MaxGates, plan.Open)
+	placer, _ := site(1, campus.WindowGates, plan.Open)
 	for tokens := 100; tokens > 90; tokens-- {
 		refusalCost(placer, tokens)
 	}
 	moved := Request{Class: large, Recovery: &Recovery{Pool: fleet.Large, Model: "big", Revision: "r0"}}
 	proposals, _ := exhaust(placer, moved, fleet.RefusedPrefill)
-	assert.Greater(t, len(proposals), MaxGates/10, "a tenth of the pool has its revision")
+	assert.Greater(t, len(proposals), campus.WindowGates/10, "a tenth of the pool has its revision")
 }
 
 func TestAPoolIsFullOnlyWhileSearchesKeepFailing(t *testing.T) {

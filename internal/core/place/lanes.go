@@ -54,6 +54,7 @@ func (p *Placer) lanesOf(nowS float64, pool *pool) *lanes {
 		planned, l.brief = l.plan.Roles, l.plan.Pools[pool.name].Brief
 	}
 	p.markCanaries(pool)
+	p.borrow(nowS, pool)
 	var absent []int32
 	for at, slot := range pool.slots {
 		var role plan.Role

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/ebbgate/ebbgate/internal/core/campus"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
@@ -191,13 +192,13 @@ func TestRefusalsNameTheirCause(t *testing.T) {
 func TestLargeSitesGiveEachRouterItsOwnSubset(t *testing.T) {
 	users := map[string]int{}
 	for router := range uint64(40) {
-		placer, _ := site(router, 2*MaxGates, plan.Open)
-		require.Len(t, placer.Members(), MaxGates)
+		placer, _ := site(router, 2*campus.WindowGates, plan.Open)
+		require.Len(t, placer.Members(), campus.WindowGates)
 		for _, member := range placer.Members() {
 			users[member.Name]++
 		}
 	}
-	require.Len(t, users, 2*MaxGates)
+	require.Len(t, users, 2*campus.WindowGates)
 	for name, count := range users {
 		require.InDelta(t, 20, count, 14, name)
 	}

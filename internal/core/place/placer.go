@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	// MaxGates bounds the gates that one router uses, and so its connections.
-	MaxGates = 1000
 	// avoidS is how long a gate that failed to answer is passed over. By then
 	// the controller has noticed too, unless only this router is cut off.
 	avoidS = 3.0
@@ -49,6 +47,7 @@ type Placer struct {
 	loadsAtS float64
 	affinity affinity
 	demand   demand
+	distant  distant
 }
 
 type pool struct {
@@ -57,6 +56,7 @@ type pool struct {
 	slots     []plan.Slot // of instances, in the same order
 	hashes    []uint64    // of their names, likewise
 	lanes     lanes
+	loan      loan
 	// caches says whether any of its engines has a prefix cache.
 	caches           bool
 	overloadedUntilS float64
@@ -119,19 +119,20 @@ func servesAlike(a, b *plan.Instance) bool {
 // New returns a placer that knows no instances yet.
 func New(seed uint64) *Placer {
 	random := rand.New(rand.NewPCG(seed, 0))
-	return &Placer{random: random, salt: random.Uint64()}
+	return &Placer{random: random, salt: random.Uint64(), distant: newDistant()}
 }
 
-// SetRoster replaces the instances. Beyond MaxGates, the placer keeps a subset of its own.
+// SetRoster replaces the instances. At a large site, the placer follows only those of its window.
 func (p *Placer) SetRoster(roster plan.Roster) {
 	if roster.Numbering != p.roster.Numbering {
 		p.loads = nil
 	}
-	p.roster, p.members = roster, p.subset(roster)
+	borrowed := p.loans()
+	p.roster, p.members = roster, p.chooseWindow(&roster)
 	for _, known := range p.pools {
 		known.instances = nil
 		known.slots, known.hashes = nil, nil
-		known.lanes = lanes{}
+		known.lanes, known.loan = lanes{}, loan{}
 		known.caches = false
 		known.heirs = heirs{}
 		known.revisions = plan.Revisions{}
@@ -152,9 +153,10 @@ func (p *Placer) SetRoster(roster plan.Roster) {
 				p.pools = append(p.pools, own)
 			}
 			p.bySlot[slot].rank = float32(math.Mod(float64(len(own.instances)+1)*math.Phi, 1))
-			own.instances = append(own.instances, p.bySlot[slot])
-			own.slots = append(own.slots, slot)
-			own.hashes = append(own.hashes, mix(uint64(crc32.ChecksumIEEE([]byte(member.Name)))<<32|uint64(index)))
+			if p.distant.index.Large() { // routers with other windows must agree on the order
+				p.bySlot[slot].rank = float32(slot.Scattered())
+			}
+			own.add(p.bySlot[slot])
 			own.caches = own.caches || !spec.Profile.NoPrefixCache
 			own.prefillW = spec.Profile.PrefillW
 			own.heirs.addContext(spec.Profile.ContextTokens)
@@ -163,23 +165,16 @@ func (p *Placer) SetRoster(roster plan.Roster) {
 	p.gates = gates
 	p.assignRacks()
 	p.pairWorkers()
+	p.renewLoans(borrowed)
 }
 
-// subset ranks gates by a hash of their slot, so that a join or leave changes few of them.
-func (p *Placer) subset(roster plan.Roster) []*plan.Member {
-	members := make([]*plan.Member, len(roster.Members))
-	for i := range members {
-		members[i] = &roster.Members[i]
-	}
-	if len(members) <= MaxGates {
-		return members
-	}
-	rank := func(member *plan.Member) uint64 { return mix(p.salt ^ uint64(member.FirstSlot)) }
-	slices.SortFunc(members, func(a, b *plan.Member) int { return cmp.Compare(rank(a), rank(b)) })
-	return members[:MaxGates]
+func (p *pool) add(i *instance) {
+	p.instances = append(p.instances, i)
+	p.slots = append(p.slots, i.slot)
+	p.hashes = append(p.hashes, mix(uint64(crc32.ChecksumIEEE([]byte(i.member.Name)))<<32|uint64(i.index)))
 }
 
-// Members lists the gates that this placer uses.
+// Members lists the gates of this placer's window.
 func (p *Placer) Members() []*plan.Member { return p.members }
 
 // SetPlan replaces the plan.
@@ -198,7 +193,7 @@ func (p *Placer) SetKinds(kinds *estimate.Table) { p.kinds = kinds }
 
 // Avoid passes over a gate that has failed, for a few seconds.
 func (p *Placer) Avoid(nowS float64, gateName string) {
-	if failed := p.gates[gateName]; failed != nil {
+	if failed := p.gateNamed(gateName); failed != nil {
 		p.avoid(nowS, failed)
 		if failed.unheardIn != nil && nowS < failed.unheardS+pingedS { // the first sign of a frozen machine, whose answers have yet to move
 			p.Brace(nowS, failed.unheardIn.name)
@@ -215,7 +210,7 @@ func (p *Placer) avoid(nowS float64, failed *gate) {
 
 // Suspect leaves a gate that is slow to reach, or has a hung engine, for a last resort, for a few seconds.
 func (p *Placer) Suspect(nowS float64, gateName string) {
-	if slow := p.gates[gateName]; slow != nil {
+	if slow := p.gateNamed(gateName); slow != nil {
 		slow.suspectUntilS, p.avoidsUntilS = nowS+avoidS, max(p.avoidsUntilS, nowS+avoidS)
 		slow.rack.fail(nowS, slow)
 	}
@@ -223,7 +218,7 @@ func (p *Placer) Suspect(nowS float64, gateName string) {
 
 // Trust ends the avoidance of a gate that answers again.
 func (p *Placer) Trust(gateName string) {
-	if back := p.gates[gateName]; back != nil {
+	if back := p.gateNamed(gateName); back != nil {
 		back.avoidUntilS = 0
 	}
 }

@@ -120,12 +120,13 @@ const (
 	fromOtherLane
 	fromOverflow
 	fromLastResort
+	fromAfar
 	fromAvoided
 	// fromNowhere follows all sources.
 	fromNowhere
 )
 
-// sources is the order in which a pool is searched. The last three are drawn from until they have no more.
+// sources is the order in which a pool is searched. The last four are drawn from until they have no more.
 var sources = slices.Concat(
 	[]source{fromHome},
 	slices.Repeat([]source{fromCanary}, canaryProposals),
@@ -133,7 +134,7 @@ var sources = slices.Concat(
 	slices.Repeat([]source{fromIdle}, awakeProposals+emptyProposals),
 	[]source{fromSolo, fromSolo, fromOpening, fromOpening},
 	slices.Repeat([]source{fromOwnLane}, 6),
-	[]source{fromOtherLane, fromOtherLane, fromOverflow, fromLastResort, fromAvoided},
+	[]source{fromOtherLane, fromOtherLane, fromOverflow, fromLastResort, fromAfar, fromAvoided},
 )
 
 // guestLoad is the most that flexible work may fill a pool to when it overflows
@@ -183,6 +184,8 @@ type Search struct {
 	// unansweredS is when its latest proposal that timed out left, or 0. heard is set once any has had its outcome.
 	unansweredS float64
 	heard       bool
+	// afarDrawn counts its proposals from afar.
+	afarDrawn int
 	// counted is set once the request is in the placer's demand.
 	counted bool
 }
@@ -371,6 +374,8 @@ func (s *Search) draw(nowS float64, from source) *instance {
 		return s.overflow(nowS)
 	case fromLastResort:
 		return s.lastResort(nowS)
+	case fromAfar:
+		return s.afar(nowS)
 	default:
 		return s.avoided(nowS)
 	}

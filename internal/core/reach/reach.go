@@ -108,6 +108,8 @@ type failure struct {
 type Reach struct {
 	// Vouched, if set, reports whether the last plan has a gate at work. If that one goes on refusing, it refuses only this router.
 	Vouched func(Gate) bool
+	// Afar, if set, reports whether a gate that SetGates did not list is one of the site's, and awake.
+	Afar func(Gate) bool
 
 	senses            Senses
 	random            *rand.Rand
@@ -117,6 +119,8 @@ type Reach struct {
 	down              map[Gate]failure
 	silent, newlyDown int
 	ticks, quietTicks int
+	// downAfar lists the gates of down that are afar, in the order in which they failed.
+	downAfar []Gate
 	// missed counts the silent gates that are not dead. The roster keeps a dead one for a minute, beside its replacement.
 	missed int
 	// disputed counts the gates that are down, and that the plan has at work or cannot yet have judged.
@@ -150,20 +154,21 @@ func (r *Reach) SetGates(gates []Gate) {
 	for _, gate := range gates {
 		r.listed[gate] = true
 	}
-	maps.DeleteFunc(r.down, func(gate Gate, _ failure) bool { return !r.listed[gate] })
+	r.downAfar = slices.DeleteFunc(r.downAfar, func(gate Gate) bool { return !r.isAfar(gate) })
+	maps.DeleteFunc(r.down, func(gate Gate, _ failure) bool { return !r.listed[gate] && !slices.Contains(r.downAfar, gate) })
 	maps.DeleteFunc(r.late, func(gate Gate, _ bool) bool { return !r.listed[gate] })
 	maps.DeleteFunc(r.lagging, func(gate Gate, _ int) bool { return !r.listed[gate] })
 }
 
-// Lists reports whether a gate is among them.
-func (r *Reach) Lists(gate Gate) bool { return r.listed[gate] }
+// Lists reports whether a gate is among them, or afar.
+func (r *Reach) Lists(gate Gate) bool { return r.listed[gate] || r.isAfar(gate) }
 
 // Position is the one judge of islands. With one silent gate there is no telling which end is at fault.
 func (r *Reach) Position() Position {
 	switch {
 	case r.silent > 1 && r.quietTicks >= cutOffTicks:
 		return CutOff
-	case r.missed > 1 && (r.missed > len(r.gates)-len(r.down) || r.survey.islandTicks > 0):
+	case r.missed > 1 && (r.missed > r.upCount() || r.survey.islandTicks > 0):
 		return Island
 	}
 	return Mainland
@@ -173,7 +178,7 @@ func (r *Reach) Position() Position {
 // and has answered, the network might only have become slow, and be worth waiting for.
 func (r *Reach) Beyond(gate Gate) bool {
 	failed := r.down[gate]
-	return r.Position() != Mainland && len(r.down) < len(r.gates) && failed.silent && r.witness.sentTick >= failed.tick
+	return r.Position() != Mainland && r.upCount() > 0 && failed.silent && r.witness.sentTick >= failed.tick
 }
 
 // Hopeless reports whether a gate is worth no more than a wait's LeastS.
@@ -286,7 +291,7 @@ func (r *Reach) Unreached() (names []string) {
 func (r *Reach) PlanAgrees() bool { return r.disputed <= 1 }
 
 // AllDown reports whether every gate has failed.
-func (r *Reach) AllDown() bool { return len(r.down) == len(r.gates) }
+func (r *Reach) AllDown() bool { return r.upCount() == 0 }
 
 // Answered records a reply's round trip.
 func (r *Reach) Answered(gate Gate, roundTripS float64) {
@@ -298,7 +303,7 @@ func (r *Reach) Answered(gate Gate, roundTripS float64) {
 		failed.tick = r.ticks
 		r.down[gate] = failed
 	}
-	if r.lagsAlone(gate) {
+	if r.lagsAlone(gate) || r.isAfar(gate) {
 		return
 	}
 	if !r.Lags(roundTripS) {
@@ -339,9 +344,12 @@ func (r *Reach) Fail(gate Gate, found Symptom) bool {
 		return false
 	}
 	failed, known := r.down[gate]
-	if r.listed[gate] {
+	if r.Lists(gate) {
 		if !known {
 			r.newlyDown, failed.tick = r.newlyDown+1, r.ticks
+		}
+		if !known && !r.listed[gate] {
+			r.noteAfar(gate)
 		}
 		failed.silent = found == NoReply || found == LinkBroken && failed.silent
 		r.down[gate] = failed
@@ -356,7 +364,7 @@ func (r *Reach) Ponged(gate Gate, roundTripS float64) bool {
 	r.survey.answered[r.survey.at]++
 	down = down && roundTripS <= r.PatienceS(gate, 0)
 	if down {
-		delete(r.down, gate)
+		r.forget(gate)
 	}
 	return down
 }
@@ -394,6 +402,9 @@ func (r *Reach) Tick() (pings []Gate) {
 			r.survey.sent[r.survey.at]++
 		}
 	}
+	if retry {
+		pings = append(pings, r.downAfar...)
+	}
 	return r.rounds.addDoubted(pings)
 }
 
@@ -404,13 +415,14 @@ func (r *Reach) countSilent() {
 	for gate, failed := range r.down {
 		vouched, planKnows := r.Vouched != nil && r.Vouched(gate), r.DownS(gate) > vouchedS
 		failed.dead = !vouched && (failed.dead || onMainland && planKnows)
-		if failed.silent || vouched && planKnows {
+		watched := r.listed[gate]
+		if watched && (failed.silent || vouched && planKnows) {
 			r.silent++
 			if !failed.dead {
 				r.missed++
 			}
 		}
-		if vouched || !planKnows {
+		if watched && (vouched || !planKnows) {
 			r.disputed++
 		}
 		failed.vouchedTicks++

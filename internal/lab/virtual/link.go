@@ -45,9 +45,9 @@ func (r *router) tell(m *machine, closed func()) {
 
 // ask has a gate serve a request, and calls done when its reply comes or the wait for one ends.
 func (r *router) ask(gate reach.Gate, wait reach.Wait, serve func(*machine), done func(ok bool, found reach.Symptom)) {
-	w, m := r.world, r.world.byName[gate.Name]
+	w, m, dialS := r.world, r.world.byName[gate.Name], max(r.dialS(gate), 0)
 	if len(w.faults) == 0 && !r.Lost(gate) {
-		r.later(2*hopS, func() { // one appointment for both hops
+		r.later(dialS+2*hopS, func() { // one appointment for both hops
 			if len(w.faults) > 0 { // one has begun meanwhile, and may be in the way
 				r.ask(gate, wait, serve, done)
 				return
@@ -69,7 +69,7 @@ func (r *router) ask(gate reach.Gate, wait reach.Wait, serve func(*machine), don
 	if !math.IsInf(wait.LeastS, 1) {
 		r.await(gate, wait, &over, func() { finish(false, reach.NoReply) })
 	}
-	thereS := w.delayS(&r.node, &m.node)
+	thereS := dialS + w.delayS(&r.node, &m.node)
 	backS := w.delayS(&m.node, &r.node)
 	w.after(thereS, func() {
 		switch {

@@ -3,6 +3,7 @@ package virtual
 import (
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/attempt/local"
+	"github.com/ebbgate/ebbgate/internal/core/campus"
 	"github.com/ebbgate/ebbgate/internal/core/failover"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/core/report"
@@ -20,6 +21,7 @@ type router struct {
 	// troubled has the links that have been found not to carry both ways.
 	troubled      map[*machine]*link
 	sharedFailure reach.SharedFailure
+	dials         map[reach.Gate]dial
 	// parked is what came due while it was paused.
 	parked []func()
 	// failed and distant are what clients think of it.
@@ -28,13 +30,14 @@ type router struct {
 
 func (w *world) startRouter(r *router) {
 	r.world, r.troubled, r.parked = w, map[*machine]*link{}, nil
+	r.dials = map[reach.Gate]dial{}
 	r.forget()
 	r.placer = w.policy.NewPlacer(w.random.Uint64(), r.index, w.scenario.Fleet.Routers)
 	r.core = attempt.NewRouter(local.Settings{Placer: r.placer, Senses: r, Seed: w.random.Uint64()})
-	r.core.SetRoster(w.roster)
-	if r.index > 0 { // they are the same on every router, and one copy stays in the processor's cache
-		r.core.Gates = w.routers[0].core.Gates
+	if w.gates.Roster() == nil { // they are the same on every router, and one copy stays in the processor's cache
+		w.gates = local.NewGates(w.roster)
 	}
+	r.core.SetGates(w.gates)
 	r.accepted = r.core.SetPlan
 	r.core.Peers.Trust(locations(w.scenario))
 }
@@ -46,8 +49,6 @@ func (*router) OwnLagS() float64             { return 0 }
 func (*router) Refuses() bool                { return false }
 func (*router) DelayS() float64              { return 0 }
 func (r *router) AwakeS() float64            { return r.world.nowS }
-
-func (r *router) Linked(gate reach.Gate) bool { return !r.Lost(gate) }
 
 func (r *router) Lost(gate reach.Gate) bool {
 	if len(r.troubled) == 0 {
@@ -112,6 +113,9 @@ func (r *router) wake() {
 }
 
 func (w *world) watchReach() {
+	if len(w.machines) > campus.WindowGates {
+		w.every(0, campus.SweepS, w.sweepDials)
+	}
 	w.every(0.04, reach.LinkTickS, w.tickLinks)
 	w.every(0.07, reach.TickS, func() {
 		w.fillQueues()

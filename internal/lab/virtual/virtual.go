@@ -10,6 +10,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/budget"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/local"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
 	"github.com/ebbgate/ebbgate/internal/core/model"
@@ -85,6 +86,8 @@ type world struct {
 
 	network
 	roster    plan.Roster
+	gates     local.Gates
+	dialled   int
 	routers   []*router
 	machines  []*machine
 	byName    map[string]*machine

@@ -12,6 +12,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/clock"
 	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/base/socket"
+	"github.com/ebbgate/ebbgate/internal/core/campus"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/serve/strain"
 )
@@ -49,6 +50,7 @@ type Client struct {
 
 	mu    sync.Mutex
 	dials map[reach.Gate]*dial
+	kept  map[reach.Gate]bool
 }
 
 // dial is the latest attempt to connect. Its link and err are set once done is closed.
@@ -58,6 +60,8 @@ type dial struct {
 	lost bool
 	link *link
 	err  error
+	// idleSweeps counts the sweeps since it was last used. Client.mu guards it.
+	idleSweeps int
 }
 
 // NewClient returns a client with no links. Run must be called.
@@ -77,6 +81,7 @@ func (c *Client) Run(ctx context.Context) {
 		defer c.mu.Unlock()
 		maps.DeleteFunc(c.dials, func(_ reach.Gate, attempt *dial) bool { return attempt.failed() })
 	})
+	go c.clock.Every(ctx, campus.SweepS, c.closeSurplus)
 	c.links.watch(ctx, c.clock, c.strain, reach.SharedFailure{BetweenSites: c.BetweenSites})
 }
 
@@ -131,6 +136,7 @@ func (c *Client) dialFor(gate reach.Gate) *dial {
 	defer c.mu.Unlock()
 	before := c.dials[gate]
 	if before != nil && !before.failed() {
+		before.idleSweeps = 0
 		return before
 	}
 	attempt := &dial{done: make(chan struct{}), lost: before != nil && before.silent()}

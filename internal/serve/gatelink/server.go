@@ -89,4 +89,6 @@ func (s *Server) AdoptFor(conn *tls.Conn, handle func(*Stream)) {
 }
 
 // Watch closes links to silent routers until ctx ends, and then all links. Serve calls it.
-func (s *Server) Watch(ctx context.Context) { s.links.watch(ctx, s.Clock, s.Strain, reach.SharedFailure{}) }
+func (s *Server) Watch(ctx context.Context) {
+	s.links.watch(ctx, s.Clock, s.Strain, reach.SharedFailure{})
+}

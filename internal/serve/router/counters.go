@@ -3,9 +3,7 @@ package router
 import (
 	"slices"
 
-	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
-	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
 
@@ -20,18 +18,17 @@ const (
 	newcomerS = 2 + 2*gatelink.LeaseRenewS
 )
 
-// arrivals has when each of the roster's gates joined it.
+// arrivals has when each of the shared gates became one.
 type arrivals struct {
 	// settledS is when each gate will know of every place, and lastSettledS the latest of those.
 	settledS     map[reach.Gate]float64
 	lastSettledS float64
 }
 
-func (a *arrivals) setRoster(nowS float64, roster *plan.Roster) {
+func (a *arrivals) setGates(nowS float64, gates []reach.Gate) {
 	before := a.settledS
-	a.settledS = make(map[reach.Gate]float64, len(roster.Members))
-	for i := range roster.Members {
-		gate := wire.GateOf(&roster.Members[i])
+	a.settledS = make(map[reach.Gate]float64, len(gates))
+	for _, gate := range gates {
 		settledS, known := before[gate]
 		if !known && len(before) > 0 {
 			settledS = nowS + newcomerS

@@ -81,7 +81,7 @@ func (noAnswer) AwaitRoom(int) bool            { return true }
 func (rt *Router) release(worker *gatelink.Stream, release *gatelink.Release) bool {
 	var decoders []local.Releaser
 	rt.decide(func(nowS float64) {
-		decoders = rt.core.Releasers(nowS, rt.placer.Members(), &release.Model, release.Decoder)
+		decoders = rt.core.Releasers(nowS, rt.core.Gates.Members(), &release.Model, release.Decoder)
 	})
 	for _, decoder := range decoders {
 		var outcome gatelink.Fetched

@@ -106,6 +106,7 @@ type Router struct {
 	errands atomic.Int64
 	drained atomic.Bool
 	scopes  scopes
+	rosters rosters
 	// earlyLooks bounds what waiting requests ask of the key table.
 	earlyLooks *rate.Limiter
 
@@ -117,11 +118,12 @@ type Router struct {
 	// started is set once it has stopped waiting for a first engine.
 	started atomic.Bool
 
-	// mu guards the decisions, which are made in core. view is the last one that they were given.
+	// mu guards the decisions, which are made in core. view and roster are the last that they were given.
 	mu       sync.Mutex
 	core     *attempt.Router
 	placer   *place.Placer
 	view     *feed.View
+	roster   *preparedRoster
 	path     ownPath
 	arrivals arrivals
 	// peers has the links to other sites. peersFrom is the config whose peers core was last given.
@@ -266,38 +268,9 @@ func (rt *Router) await(ctx context.Context, limitS float64, done func() bool) {
 	}
 }
 
-// connectAhead links to each gate as it joins, so that no request waits for a handshake.
-func (rt *Router) connectAhead(ctx context.Context) {
-	const atOnce = 4
-	slots := make(chan struct{}, atOnce)
-	known := map[reach.Gate]bool{}
-	var revision, numbering uint64
-	rt.Clock.Every(ctx, housekeepingS, func() {
-		roster := rt.feed.View().Roster
-		if roster == nil || roster.Revision == revision && roster.Numbering == numbering {
-			return
-		}
-		revision, numbering = roster.Revision, roster.Numbering
-		var members []*plan.Member
-		rt.decide(func(float64) { members = rt.placer.Members() })
-		before := known
-		known = map[reach.Gate]bool{}
-		for _, at := range rand.Perm(len(members)) {
-			gate := wire.GateOf(members[at])
-			known[gate] = true
-			if !before[gate] && ctx.Err() == nil {
-				slots <- struct{}{}
-				go func() {
-					rt.links.Connect(gate)
-					<-slots
-				}()
-			}
-		}
-	})
-}
-
 // decide calls on the decisions, once they have the feed's latest view. do must not wait.
 func (rt *Router) decide(do func(nowS float64)) {
+	rt.rosters.prepare(func() *plan.Roster { return rt.feed.View().Roster })
 	rt.mu.Lock()
 	defer rt.mu.Unlock()
 	rt.refresh()
@@ -305,15 +278,15 @@ func (rt *Router) decide(do func(nowS float64)) {
 }
 
 func (rt *Router) refresh() {
-	view := rt.feed.View()
-	if view == rt.view {
+	view, roster := rt.feed.View(), rt.rosters.latest.Load()
+	changed := roster != rt.roster
+	if view == rt.view && !changed {
 		return
 	}
-	changed := view.Roster != nil && view.Roster != rt.view.Roster
 	if changed {
-		roster := *view.Roster
-		rt.core.SetRoster(roster)
-		rt.arrivals.setRoster(rt.Clock.NowS(), &roster)
+		rt.roster = roster
+		rt.core.SetGates(roster.gates)
+		rt.arrivals.setGates(rt.Clock.NowS(), roster.gates.All())
 	}
 	rt.core.SetPlan(view.Steering())
 	if view.Loads != nil && (changed || view.LoadsAtS != rt.view.LoadsAtS) {

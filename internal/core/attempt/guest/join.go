@@ -15,16 +15,21 @@ import (
 // BeginJoin returns the run to ask for first. found is false if its gate has left.
 func (g *Guest) BeginJoin() (run wire.Pointer, found bool) {
 	site := g.job.Site
-	gate, found := site.Gates.Find(cmp.Or(g.join.Handle, wire.NewHandle(g.join.Gate, g.run)))
+	holders := site.Gates.Find(cmp.Or(g.join.Handle, wire.NewHandle(g.join.Gate, g.run)))
+	run.Run = g.run
+	if found = len(holders) > 0; found {
+		run.Gate, holders = holders[0], holders[1:]
+	}
 	if g.join.Finished {
-		g.backups = site.Backups(g.job.Key, gate)
+		g.backups = site.Backups(g.job.Key, run.Gate)
 		if all := site.Gates.All(); g.join.Gate == "" { // the first site has only a lost copy's gate in its record
 			g.backups = all[min(max(g.join.Skip, 0), len(all)):]
 			g.notice.Verdict.More = len(g.backups) > wire.GatesPerJoin
 		}
 		g.backups = slices.DeleteFunc(slices.Clone(g.backups[:min(len(g.backups), wire.GatesPerJoin)]), site.Reach.IsDown)
 	}
-	return wire.Pointer{Gate: gate, Run: g.run}, found
+	g.backups = append(holders, g.backups...)
+	return run, found
 }
 
 // JoinTerms are the first router's until the verdict. After it, the guest only reconnects.

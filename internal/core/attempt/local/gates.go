@@ -1,55 +1,90 @@
 package local
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
-	"github.com/ebbgate/ebbgate/internal/core/place"
+	"github.com/ebbgate/ebbgate/internal/core/campus"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
 
-// Gates lists the gates that a router uses. It ranks them for a name in the same way on every router, by rendezvous
+// Gates is what all routers make alike of one roster. It ranks the shared gates for a name by rendezvous
 // hashing, so that a gate which joins or leaves moves only its own share of the names. It never changes.
 type Gates struct {
-	// all and hashes are in the same order.
+	index *campus.Index
+	// all and hashes are of the shared gates, in the same order.
 	all    []reach.Gate
 	hashes []uint64
-	slots  map[reach.Gate]plan.Slot
-	roster *plan.Roster
+	// models has an entry for each model of the roster.
+	models []servedModel
 }
 
-func newGates(roster *plan.Roster) Gates {
-	members := make([]*plan.Member, len(roster.Members))
-	for i := range members {
-		members[i] = &roster.Members[i]
-	}
-	// Bounded like placement, so that a router's links do not grow with the fleet.
-	slices.SortFunc(members, func(a, b *plan.Member) int { return cmp.Compare(wire.Hash([]byte(a.Name)), wire.Hash([]byte(b.Name))) })
-	gates := Gates{slots: map[reach.Gate]plan.Slot{}, roster: roster}
-	for _, member := range members[:min(len(members), place.MaxGates)] {
+// NewGates does the part of a roster's work that grows with the site. It needs none of a router's state, and so no lock.
+func NewGates(roster plan.Roster) Gates {
+	gates := Gates{index: campus.NewIndex(&roster), models: modelsOf(&roster)}
+	var shared []*plan.Member
+	shared, gates.hashes = gates.index.Shared()
+	for _, member := range shared {
 		gates.all = append(gates.all, wire.GateOf(member))
-		gates.hashes = append(gates.hashes, wire.Hash([]byte(member.Name)))
-		gates.slots[wire.GateOf(member)] = member.FirstSlot
 	}
 	return gates
 }
 
-// All is in the same order on every router. The caller must not change it.
+// All lists the shared gates, in the same order on every router. The caller must not change it.
 func (g Gates) All() []reach.Gate { return g.all }
 
 // Roster is nil until there is one.
-func (g Gates) Roster() *plan.Roster { return g.roster }
-
-// Find returns the gate of a handle. There is none if that gate has left, or is at another site.
-func (g Gates) Find(handle wire.Handle) (gate reach.Gate, found bool) {
-	at := slices.IndexFunc(g.hashes, func(hash uint64) bool { return uint32(hash) == handle.GateHash() })
-	if at < 0 || handle == (wire.Handle{}) {
-		return gate, false
+func (g Gates) Roster() *plan.Roster {
+	if g.index == nil {
+		return nil
 	}
-	return g.all[at], true
+	return g.index.Roster
+}
+
+// Members lists every gate of the site. The caller must not change it.
+func (g Gates) Members() []*plan.Member {
+	if g.index == nil {
+		return nil
+	}
+	return g.index.Members()
+}
+
+// member returns nil for a gate that has left, or has another address now.
+func (g Gates) member(gate reach.Gate) *plan.Member {
+	if g.index == nil {
+		return nil
+	}
+	if member := g.index.Named(gate.Name); member != nil && member.Address == gate.HostPort {
+		return member
+	}
+	return nil
+}
+
+// Find returns the gates that may have a handle's run: nearly always one, and none if that gate has left, or is at another site.
+func (g Gates) Find(handle wire.Handle) (gates []reach.Gate) {
+	if g.index == nil {
+		return nil
+	}
+	for _, member := range g.index.Holders(handle) {
+		gates = append(gates, wire.GateOf(member))
+	}
+	return gates
+}
+
+// withWindow adds a router's window to the shared gates. Both are in the order of a hash, so neighbours are far apart in the network.
+func (g Gates) withWindow(window []*plan.Member) []reach.Gate {
+	if !g.index.Large() {
+		return g.all
+	}
+	gates := slices.Clone(g.all)
+	for _, member := range window {
+		if wire.Hash([]byte(member.Name)) > g.hashes[len(g.hashes)-1] {
+			gates = append(gates, wire.GateOf(member))
+		}
+	}
+	return gates
 }
 
 // Ranked returns the count gates that rank best for a name, in that order.

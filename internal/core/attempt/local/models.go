@@ -21,20 +21,25 @@ func (m *servedModel) has(answer wire.Model) bool {
 	return m.Pool == answer.Pool && m.Name == answer.Name && fleet.Continues(m.Revision, answer.Revision)
 }
 
-func (s *Site) noteModels(roster *plan.Roster) {
-	s.models = nil
+func modelsOf(roster *plan.Roster) (models []servedModel) {
+	places := map[wire.Model]int{}
 	for i := range roster.Members {
 		for index := range roster.Members[i].Instances {
 			instance := &roster.Members[i].Instances[index]
 			served := wire.Model{Pool: instance.Pool, Name: instance.Model, Revision: instance.Revision}
-			at := slices.IndexFunc(s.models, func(known servedModel) bool { return known.Model == served })
-			if at < 0 {
-				at = len(s.models)
-				s.models = append(s.models, servedModel{Model: served, profile: &instance.Profile})
+			at, known := places[served]
+			if !known {
+				at, places[served] = len(models), len(models)
+				models = append(models, servedModel{Model: served, profile: &instance.Profile})
 			}
-			s.models[at].contextTokens = max(s.models[at].contextTokens, instance.Profile.ContextTokens)
+			models[at].contextTokens = max(models[at].contextTokens, instance.Profile.ContextTokens)
 		}
 	}
+	return models
+}
+
+func (s *Site) setModels(models []servedModel) {
+	s.models = models
 	for i := range s.models {
 		s.lastContexts[s.models[i].Pool] = s.PoolContext(s.models[i].Pool)
 	}

@@ -1,6 +1,7 @@
 package local
 
 import (
+	"github.com/ebbgate/ebbgate/internal/core/campus"
 	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/place"
@@ -9,7 +10,9 @@ import (
 
 // Placer is the part of place.Placer that a router uses. The lab has rivals.
 type Placer interface {
+	ShareIndex(*campus.Index)
 	SetRoster(plan.Roster)
+	Members() []*plan.Member
 	SetPlan(plan.Held)
 	SetLoads(nowS float64, loads plan.Loads)
 	SetKinds(*estimate.Table)

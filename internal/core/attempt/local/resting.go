@@ -21,13 +21,16 @@ func (s *Site) followRests(nowS float64) {
 	if s.awake == nil && (s.held.Plan == nil || s.held.Plan.Rests == 0) {
 		return
 	}
-	awake := slices.DeleteFunc(slices.Clone(s.Gates.all), func(gate reach.Gate) bool {
-		slot := s.Gates.slots[gate]
-		planned, _ := s.held.Planned(s.numbering, slot)
-		return planned == plan.Resting && s.held.Role(nowS, s.numbering, slot) == plan.Barred
-	})
+	awake := slices.DeleteFunc(slices.Clone(s.watched), func(gate reach.Gate) bool { return s.rests(nowS, gate) })
 	if !slices.Equal(awake, s.awake) {
 		s.awake = awake
 		s.Reach.SetGates(awake)
 	}
+}
+
+// rests is for a gate of the roster.
+func (s *Site) rests(nowS float64, gate reach.Gate) bool {
+	slot := s.Gates.member(gate).FirstSlot
+	planned, _ := s.held.Planned(s.numbering, slot)
+	return planned == plan.Resting && s.held.Role(nowS, s.numbering, slot) == plan.Barred
 }

@@ -51,6 +51,7 @@ type Site struct {
 	held      plan.Held
 	numbering uint64
 	members   []plan.Member
+	watched   []reach.Gate
 	// awake has the gates that Reach was given, once any machine has rested.
 	awake []reach.Gate
 	// hadGates stays set once any roster has had a gate.
@@ -71,20 +72,33 @@ type Site struct {
 func New(settings Settings) *Site {
 	random := rand.New(rand.NewPCG(settings.Seed, 0))
 	s := &Site{Settings: settings, Reach: reach.New(settings.Senses, random, settings.ClockScale), Random: random, lastContexts: map[fleet.Pool]int{}}
-	s.Reach.Vouched = s.Vouched
+	s.Reach.Vouched, s.Reach.Afar = s.Vouched, s.afar
 	return s
 }
 
 // SetRoster replaces the gates.
-func (s *Site) SetRoster(roster plan.Roster) {
-	s.Placer.SetRoster(roster)
-	s.Gates = newGates(&roster)
+func (s *Site) SetRoster(roster plan.Roster) { s.SetGates(NewGates(roster)) }
+
+// SetGates is SetRoster for a shell that has made the Gates already.
+func (s *Site) SetGates(gates Gates) {
+	roster := gates.Roster()
+	s.Placer.ShareIndex(gates.index)
+	s.Placer.SetRoster(*roster)
+	s.Gates, s.watched = gates, gates.withWindow(s.Placer.Members())
 	s.hadGates = s.hadGates || len(s.Gates.all) > 0
-	s.noteModels(&roster)
+	s.setModels(gates.models)
 	s.numbering, s.members = roster.Numbering, roster.Members
-	s.Reach.SetGates(s.Gates.all)
+	s.Reach.SetGates(s.watched)
 	s.awake = nil
 	s.followRests(s.held.MadeAtS)
+}
+
+// Watched lists the gates to which the router keeps links. It dials any other on demand. The caller must not change the list.
+func (s *Site) Watched() []reach.Gate { return s.watched }
+
+// afar is Reach's.
+func (s *Site) afar(gate reach.Gate) bool {
+	return s.Gates.member(gate) != nil && s.Gates.index.Large() && !s.rests(s.held.MadeAtS, gate)
 }
 
 // SetPlan replaces the plan.
@@ -111,8 +125,8 @@ func (s *Site) PatientWaitS() float64 { return s.SiteS(patientS) }
 
 // Vouched reports whether the last plan has a gate at work. With no plan, nothing is vouched for.
 func (s *Site) Vouched(gate reach.Gate) bool {
-	slot, listed := s.Gates.slots[gate]
-	return listed && s.held.Plan != nil && s.atWork(slot)
+	member := s.Gates.member(gate)
+	return member != nil && s.held.Plan != nil && s.atWork(member.FirstSlot)
 }
 
 func (s *Site) atWork(slot plan.Slot) bool {
