@@ -10,6 +10,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/attempt/local"
+	"github.com/ebbgate/ebbgate/internal/core/campus"
 	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/place"
@@ -226,6 +227,8 @@ func (c *chaos) Refuses() bool {
 type chaosPlacer struct{ *chaos }
 
 func (chaosPlacer) SetRoster(plan.Roster)                   {}
+func (chaosPlacer) ShareIndex(*campus.Index)                {}
+func (chaosPlacer) Members() []*plan.Member                 { return nil }
 func (chaosPlacer) SetPlan(plan.Held)                       {}
 func (chaosPlacer) SetLoads(float64, plan.Loads)            {}
 func (chaosPlacer) SetKinds(*estimate.Table)                {}
