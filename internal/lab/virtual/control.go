@@ -124,6 +124,7 @@ func (w *world) startControl() {
 		w.watchLoss()
 		w.every(0.06, routerProbeS, w.probeRouters)
 	}
+	w.watchDials()
 }
 
 func (w *world) hasQuorum(candidate *controller) bool {

@@ -40,6 +40,12 @@ func (r *router) Linked(gate reach.Gate) bool {
 	return !r.Lost(gate)
 }
 
+func (w *world) watchDials() {
+	if len(w.machines) > campus.WindowGates {
+		w.every(0, campus.SweepS, w.sweepDials)
+	}
+}
+
 // sweepDials counts a link as idle from the start of its last stream, so it closes some sooner than a real router would.
 func (w *world) sweepDials() {
 	var links []campus.Dialled

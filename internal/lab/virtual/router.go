@@ -3,7 +3,6 @@ package virtual
 import (
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/attempt/local"
-	"github.com/ebbgate/ebbgate/internal/core/campus"
 	"github.com/ebbgate/ebbgate/internal/core/failover"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/core/report"
@@ -113,9 +112,6 @@ func (r *router) wake() {
 }
 
 func (w *world) watchReach() {
-	if len(w.machines) > campus.WindowGates {
-		w.every(0, campus.SweepS, w.sweepDials)
-	}
 	w.every(0.04, reach.LinkTickS, w.tickLinks)
 	w.every(0.07, reach.TickS, func() {
 		w.fillQueues()
