@@ -134,7 +134,7 @@ func TestLoneRequestsUseTheDirectoryOnlyIfLongOrAmongConversations(t *testing.T)
 	assert.Equal(t, [2]bool{false, false}, follows(20_000, true))
 }
 
-func TestALongContextReachesAHomeOutsideItsRoutersSubset(t *testing.T) {
+func TestATurnReachesAHomeOutsideItsRoutersWindow(t *testing.T) {
 	placer, _ := site(1, 3*campus.WindowGates, plan.Open)
 	for _, member := range placer.roster.Members {
 		member.Instances[0].Profile = profiles.Larkspur(fleet.Large)
@@ -151,7 +151,7 @@ func TestALongContextReachesAHomeOutsideItsRoutersSubset(t *testing.T) {
 		}
 	}
 	assert.Equal(t, 300, homes[60_000])
-	assert.InDelta(t, 100, homes[1000], 30)
+	assert.Equal(t, 300, homes[1000])
 }
 
 func TestASpareKeeperIsAHomeAndAVacancyButInNoLane(t *testing.T) {

@@ -189,7 +189,7 @@ func TestRefusalsNameTheirCause(t *testing.T) {
 	}
 }
 
-func TestLargeSitesGiveEachRouterItsOwnSubset(t *testing.T) {
+func TestLargeSitesGiveEachRouterItsOwnWindow(t *testing.T) {
 	users := map[string]int{}
 	for router := range uint64(40) {
 		placer, _ := site(router, 2*campus.WindowGates, plan.Open)
