@@ -58,7 +58,7 @@ func TestSurplusLinksAreTheLongestIdle(t *testing.T) {
 		for at := range links {
 			links[at] = campus.Dialled{Gate: reach.Gate{Name: fmt.Sprint(at)}, IdleS: idleS(at)}
 		}
-		return campus.Surplus(links)
+		return campus.Surplus(links, campus.MostDialled)
 	}
 	assert.Len(t, surplus(200, func(at int) float64 { return float64(at) }), 100)
 	over := surplus(campus.MostDialled+1, func(at int) float64 { return float64(at) / 1000 })

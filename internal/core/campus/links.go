@@ -24,16 +24,16 @@ type Dialled struct {
 }
 
 // Surplus returns those of a router's dialled links that it should close, and reorders the list. It spares any that was
-// in use during the last sweep, so a router has more than MostDialled only while it is using them all.
-func Surplus(links []Dialled) []Dialled {
-	if len(links) <= MostDialled {
+// in use during the last sweep, so a router has more than most only while it is using them all.
+func Surplus(links []Dialled, most int) []Dialled {
+	if len(links) <= most {
 		return slices.DeleteFunc(links, func(link Dialled) bool { return link.IdleS < idleS })
 	}
 	slices.SortFunc(links, func(a, b Dialled) int {
 		return cmp.Or(cmp.Compare(b.IdleS, a.IdleS), cmp.Compare(a.Gate.Name, b.Gate.Name))
 	})
 	count := 0
-	for count < len(links) && (links[count].IdleS >= idleS || links[count].IdleS >= SweepS && len(links)-count > MostDialled) {
+	for count < len(links) && (links[count].IdleS >= idleS || links[count].IdleS >= SweepS && len(links)-count > most) {
 		count++
 	}
 	return links[:count]

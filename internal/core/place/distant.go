@@ -12,7 +12,7 @@ import (
 // turn's home is there, when its pool borrows from it, or when a request would otherwise be refused.
 
 const (
-	// A search makes at most afarProposals, each to the best of afarChoices, which it seeks among afarScanned instances.
+	// A search makes at most afarProposals, each to the best of afarChoices, which it seeks among afarScanned instances at work.
 	afarProposals, afarChoices, afarScanned = 4, 16, 512
 )
 
@@ -109,15 +109,14 @@ func (s *Search) afar(nowS float64) *instance {
 		return nil
 	}
 	var best *instance
-	bestRank, choices, first := 0, 0, p.random.IntN(len(seats))
-	for step := 0; step < len(seats) && choices < afarChoices && (unserved || step < afarScanned); step++ {
+	bestRank, choices, scanned, first := 0, 0, 0, p.random.IntN(len(seats))
+	for step := 0; step < len(seats) && choices < afarChoices && (unserved || scanned < afarScanned); step++ {
 		seat := seats[(first+step)%len(seats)]
-		rank := int(p.plannedLoad(seat.Slot))
-		if p.bySlot[seat.Slot] != nil || rank > roomyLoad && !unserved || !s.serves(&instance{spec: seat.Spec()}) {
+		role, rank := p.held.Role(nowS, p.roster.Numbering, seat.Slot), int(p.plannedLoad(seat.Slot))
+		if role == plan.Out || role == plan.Barred || p.bySlot[seat.Slot] != nil {
 			continue
 		}
-		role := p.held.Role(nowS, p.roster.Numbering, seat.Slot)
-		if role == plan.Out || role == plan.Barred {
+		if scanned++; rank > roomyLoad && !unserved || !s.serves(&instance{spec: seat.Spec()}) {
 			continue
 		}
 		if role == plan.Capped || role == plan.Closed && unserved && s.afarDrawn == 0 {

@@ -59,7 +59,7 @@ func (h Held) Planned(numbering uint64, slot Slot) (Role, bool) {
 	if at < 0 || at >= len(h.Plan.Roles) {
 		return Out, false
 	}
-	return h.Plan.Roles[at], true
+	return h.Plan.Roles[at].Current(), true
 }
 
 // Role is an instance's role now. A Resting one is Barred, until it may have woken with no controller to say so.
@@ -72,8 +72,6 @@ func (h Held) Role(nowS float64, numbering uint64, slot Slot) Role {
 		return Barred
 	case !h.Unsteered(nowS) || role == Barred || role == Capped && !h.capsEnded(nowS):
 		return role
-	case role == Keeper || role == Spare:
-		return Keeper
 	case h.scheduledCap(nowS, slot):
 		return Capped
 	case h.Plan.Schedule == nil || h.Plan.Schedule.open(h.scheduleS(nowS), slot, h.Plan.Schedule.Groups[slot-h.Plan.FirstSlot], h.Lull):

@@ -22,7 +22,6 @@ func (r *router) dialS(gate reach.Gate) float64 {
 		m := w.byName[gate.Name]
 		const roundTrips = 2 // TCP's and TLS's
 		made.readyS = w.nowS + handshakeS + roundTrips*(w.delayS(&r.node, &m.node)+w.delayS(&m.node, &r.node))
-		w.dialled++
 	}
 	r.dials[gate] = dial{made.readyS, w.nowS}
 	return made.readyS - w.nowS
@@ -54,7 +53,7 @@ func (w *world) sweepDials() {
 		for gate, made := range r.dials {
 			links = append(links, campus.Dialled{Gate: gate, IdleS: w.nowS - made.usedS})
 		}
-		for _, surplus := range campus.Surplus(links) {
+		for _, surplus := range campus.Surplus(links, campus.MostDialled) {
 			delete(r.dials, surplus.Gate)
 		}
 	}

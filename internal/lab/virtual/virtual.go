@@ -68,6 +68,9 @@ type Options struct {
 
 // world is the whole site. Its parts refer to each other freely.
 type world struct {
+	// crowded has the instances that may give notices of room.
+	crowded []*instance
+
 	agenda
 	scenario *scenario.Scenario
 	run      record.Run
@@ -87,7 +90,6 @@ type world struct {
 	network
 	roster    plan.Roster
 	gates     local.Gates
-	dialled   int
 	routers   []*router
 	machines  []*machine
 	byName    map[string]*machine

@@ -1,9 +1,20 @@
 package gatelink
 
 import (
+	"sync"
+	"syscall"
+
 	"github.com/ebbgate/ebbgate/internal/core/campus"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 )
+
+// mostDialled leaves most of the process's files to its clients.
+var mostDialled = sync.OnceValue(func() int {
+	const filesEach = 4
+	limit := syscall.Rlimit{Cur: filesEach * campus.MostDialled}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // without it, only the usual bound holds
+	return int(min(limit.Cur/filesEach, campus.MostDialled))
+})
 
 // Keep names the gates whose links stay open while they are idle. Until it is called, all do.
 func (c *Client) Keep(gates map[reach.Gate]bool) {
@@ -28,7 +39,7 @@ func (c *Client) closeSurplus() {
 		dialled = append(dialled, campus.Dialled{Gate: gate, IdleS: float64(attempt.idleSweeps) * campus.SweepS})
 		attempt.idleSweeps++
 	}
-	for _, surplus := range campus.Surplus(dialled) {
+	for _, surplus := range campus.Surplus(dialled, mostDialled()) {
 		closing = append(closing, c.dials[surplus.Gate].link)
 		delete(c.dials, surplus.Gate)
 	}
