@@ -129,7 +129,10 @@ func (x *Index) Seats(pool fleet.Pool) []Seat { return x.pools[pool] }
 // Window lists the gates of the router that has a salt. Routers' windows overlap at random, so load spreads from each to all.
 // A gate that joins or leaves changes few of them.
 func (x *Index) Window(salt uint64) []*plan.Member {
-	if !x.Large() {
+	if x.Large() && TryCells {
+		return x.cell(salt)
+	}
+	if !x.Large() || TryWhole {
 		window := make([]*plan.Member, len(x.members))
 		for at := range window {
 			window[at] = &x.Roster.Members[at]

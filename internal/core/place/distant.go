@@ -100,7 +100,7 @@ func (p *Placer) plannedLoad(slot plan.Slot) plan.Load {
 // even serve it, as for a rare adapter, it looks through the whole pool, and prefers an instance that is awake.
 func (s *Search) afar(nowS float64) *instance {
 	p := s.placer
-	if !p.distant.index.Large() {
+	if !p.distant.index.Large() || campus.TryNoLoan {
 		return nil
 	}
 	seats, unserved := p.distant.index.Seats(s.pool.name), len(s.tried) == s.afarDrawn

@@ -58,7 +58,7 @@ func (r *roleLoads) hotBeside(site *roleLoads) bool {
 
 // borrow brings a pool's loan up to date with the plan. With no fresh plan and loads, it stays as it is.
 func (p *Placer) borrow(nowS float64, pool *pool) {
-	if !p.distant.index.Large() {
+	if !p.distant.index.Large() || campus.TryNoLoan {
 		return
 	}
 	seats, own := p.distant.index.Seats(pool.name), len(pool.instances)-pool.loan.count

@@ -43,6 +43,11 @@ func (r *router) Linked(gate reach.Gate) bool {
 // sweepDials counts a link as idle from the start of its last stream, so it closes some sooner than a real router would.
 func (w *world) sweepDials() {
 	var links []campus.Dialled
+	most := 0
+	for _, r := range w.routers {
+		most = max(most, len(r.dials)+len(r.core.Watched()))
+	}
+	println("DIALS at", int(w.nowS), "dialled", w.dialled, "most links", most)
 	for _, r := range w.routers {
 		links = links[:0]
 		for gate, made := range r.dials {

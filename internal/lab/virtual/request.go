@@ -2,6 +2,8 @@ package virtual
 
 import (
 	"cmp"
+	"github.com/cespare/xxhash/v2"
+	"github.com/ebbgate/ebbgate/internal/core/campus"
 	"net/http"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
@@ -87,6 +89,10 @@ func (r *request) connect() {
 // pickRouter returns one that this round has not tried: the client's own at first, and after a failure one that passes a probe.
 func (r *request) pickRouter() (picked *router) {
 	routers, first := r.world.routers, r.arrival.Router
+	if cells := (len(r.world.machines) + campus.WindowGates - 1) / campus.WindowGates; campus.TryForward && r.arrival.Session != "" {
+		cell := int(xxhash.Sum64String(r.arrival.Session) % uint64(cells))
+		first = cell + cells*r.world.random.IntN((len(routers)-cell+cells-1)/cells)
+	}
 	if r.search.Stalled() || routers[first].shunned() {
 		first = r.world.random.IntN(len(routers))
 	}

@@ -37,6 +37,7 @@ func (w *world) startRouter(r *router) {
 	if w.gates.Roster() == nil { // they are the same on every router, and one copy stays in the processor's cache
 		w.gates = local.NewGates(w.roster)
 	}
+	campus.NextRouter = r.index
 	r.core.SetGates(w.gates)
 	r.accepted = r.core.SetPlan
 	r.core.Peers.Trust(locations(w.scenario))

@@ -75,7 +75,7 @@ func (g Gates) Find(handle wire.Handle) (gates []reach.Gate) {
 
 // withWindow adds a router's window to the shared gates. Both are in the order of a hash, so neighbours are far apart in the network.
 func (g Gates) withWindow(window []*plan.Member) []reach.Gate {
-	if !g.index.Large() {
+	if !g.index.Large() || campus.TryWhole {
 		return g.all
 	}
 	gates := slices.Clone(g.all)
