@@ -13,7 +13,7 @@ import (
 // to undo here. rest.Steward wakes it.
 func restLever() *lever {
 	return &lever{
-		name: "rest", harm: 100, actS: forecast.RestS + forecast.HeldFromS, undoS: 1,
+		name: "rest", harm: 100, actS: forecast.RestS, undoS: 1,
 		next: func(float64) float64 { return 1 },
 		tell: func(float64, *Routing) {},
 		weigh: func(e *forecast.Estimate) (most float64) {
@@ -37,7 +37,7 @@ func restLever() *lever {
 func (a *Allocator) RestLackKW() float64 {
 	// The fall must be in place soon after it can be. Running answers and cooling give more later, and milder levers then ease.
 	// It may begin after shutdownS, and must not run ahead of a command's ramp.
-	const aheadS, shutdownS = 150, 60
+	const aheadS, shutdownS = forecast.RestS, 60
 	limits := a.siteLimits()
 	for _, order := range a.order.All() {
 		if a.f.NowS < order.EndS {

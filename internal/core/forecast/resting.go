@@ -1,7 +1,7 @@
 package forecast
 
-// RestS is the time from a decision to rest a machine until its power has fallen: it must empty, clear and shut down.
-const RestS = 90.0
+// RestS is the time from a decision to rest a machine until its power has fallen: it must empty, clear, wait for its stage and shut down.
+const RestS = 150.0
 
 // Rest is what switching machines off has done to a pool, and could yet do.
 type Rest struct {

@@ -21,21 +21,29 @@ type rested struct {
 // would have been after that.
 func (e *Estimator) followRests(before leeway) leeway {
 	r, settledKW := &e.Rested, e.draw.OffW/1000
-	mostKW, movedKW := settledKW-r.MostKW, 0.0
+	mostKW, movedKW, shownKW := settledKW-r.MostKW, 0.0, 0.0
 	if r.MostKW == 0 {
 		r.DriftKW = e.Floor.DriftKW
 	}
 	switch {
 	case mostKW < 0:
 		movedKW = r.KW * mostKW / r.MostKW
-		e.SilentKW += movedKW
+		shownKW = movedKW
 	case mostKW > 0 && e.Floor.Fixed && e.Meter.State == OK && !e.Blind():
 		// A reading's noise can hide one machine's fall. What the meter has not shown goes to the floor, which readings move either way.
-		shownKW := numeric.Clamp(-e.SilentKW, 0, mostKW)
+		shownKW = numeric.Clamp(-e.SilentKW, 0, mostKW)
 		movedKW = max(shownKW, (e.IdleShare()-standbyShare)*mostKW)
-		e.SilentKW, e.Floor.DriftKW = e.SilentKW+shownKW, e.Floor.DriftKW+movedKW-shownKW
 	default:
 		mostKW = 0
+	}
+	e.SilentKW, e.Floor.DriftKW = e.SilentKW+shownKW, e.Floor.DriftKW+movedKW-shownKW
+	if mostKW != 0 { // readings that are on their way are of these seconds, in which the machines were off already
+		recent := e.history.since(e.takenS(e.nowS) - 2*timingS)
+		for at := range recent {
+			s := &recent[at]
+			s.Work.NowKW, s.SilentKW, s.DriftKW = s.Work.NowKW-movedKW, s.SilentKW+shownKW, s.DriftKW+movedKW-shownKW
+			s.Leeway.LessKW = max(s.Leeway.LessKW-mostKW, 0)
+		}
 	}
 	r.KW, r.MostKW, e.reportedKW = r.KW+movedKW, r.MostKW+mostKW, e.reportedKW-movedKW
 	if settledKW == 0 { // and not what rounding leaves

@@ -78,6 +78,9 @@ func (p *Planner) leadS(cutKW float64) *float64 {
 	if cutKW > p.beginningNowKW() {
 		return nil
 	}
+	if cutKW > max(p.allocator.Deepest().WholeKW(p.offer.baselineKW-p.unofferedKW(), plan.NoticeS), p.offer.availableKW) {
+		return new(float64(plan.NoticeS)) // machines must rest, and only as many do as meet the cut once cooling has followed
+	}
 	inPlaceKW := func(afterS int) float64 { return p.inPlaceKW(p.offer.baselineKW, float64(afterS)) }
 	cutKW = min(cutKW, inPlaceKW(plan.NoticeS))
 	return new(float64(1 + numeric.Most(-1, plan.NoticeS, func(afterS int) bool { return inPlaceKW(afterS) < cutKW })))

@@ -200,7 +200,8 @@ func (s *site) runHost(h *host) {
 	if !h.serves() {
 		return
 	}
-	shut := h.latch.Follow(h.held, h.seat)
+	h.latch.Follow(h.held, h.seat)
+	shut := h.latch.Shut(s.nowS)
 	role := h.held.Role(s.nowS, 1, h.seat.FirstSlot)
 	// A closed machine gets only last resorts. One with no plan gets work only when no controller has told the routers otherwise.
 	everyS := map[plan.Role]float64{plan.Open: 10, plan.Out: 60}[role]
@@ -214,7 +215,10 @@ func (s *site) runHost(h *host) {
 	if s.nowS < h.cutS {
 		return
 	}
-	cleared := h.latch.Cleared(empty && !h.keeps)
+	cleared := h.latch.Cleared(s.nowS)
+	if !empty || h.keeps {
+		cleared = 0
+	}
 	for _, p := range s.planners {
 		s.send(slowestMessageS, func() { p.reports[h.name] = heardReport{s.nowS, empty, cleared} })
 	}
@@ -361,7 +365,7 @@ func TestNoFaultSwitchesOffAMachineInUseOrPastTheReserveOrLeavesOneForgotten(t *
 
 			s.faults, s.mode, s.endS, s.planners = 0, rest.InCuts, 0, nil
 			s.play(2500)
-			lost := s.count(func(h *host) bool { return !h.serves() || h.latch.Shut() })
+			lost := s.count(func(h *host) bool { return !h.serves() || h.latch.Shut(s.nowS) })
 			status := s.planners[0].steward.Status(nil)
 			require.Zero(t, lost, "machines are out of service once the faults have ended: %+v, %v", s.record(), status.Problems)
 			assert.Empty(t, s.record().All())

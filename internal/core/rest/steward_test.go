@@ -154,18 +154,21 @@ func TestAChangeDoesNothingToAnotherRevisionAndCannotRenewALapsedRest(t *testing
 	assert.Equal(t, []rest.Order{{Machine: "a", Rest: 1}}, record.Orders(1, at(102), rest.Settings{}).Machines)
 }
 
-func TestOnlyAPlanFromAsNewARecordOpensAGate(t *testing.T) {
+func TestOnlyAPlanFromAsNewARecordOrALongTimeOpensAGate(t *testing.T) {
 	var latch rest.Latch
 	follow := func(epoch, revision uint64, role plan.Role) bool {
 		held := plan.Held{Plan: &plan.Plan{Version: plan.Version{Epoch: epoch}, Numbering: 1, Rests: revision, Roles: []plan.Role{role}}}
-		return latch.Follow(held, plan.Seat{Numbering: 1})
+		latch.Follow(held, plan.Seat{Numbering: 1})
+		return latch.Shut(1)
 	}
 	assert.True(t, follow(1, 5, plan.Resting))
-	assert.Zero(t, latch.Cleared(false))
-	assert.EqualValues(t, 5, latch.Cleared(true))
+	assert.EqualValues(t, 5, latch.Cleared(1))
+	assert.Zero(t, latch.Cleared(10), "its plan is stale")
+	assert.True(t, latch.Shut(590))
+	assert.False(t, latch.Shut(610), "no order can still act")
 	assert.True(t, follow(1, 4, plan.Open), "a stand-in's record is older")
 	assert.False(t, follow(1, 6, plan.Open))
-	assert.Zero(t, latch.Cleared(true))
+	assert.Zero(t, latch.Cleared(1))
 	assert.True(t, follow(1, 7, plan.Resting))
 	assert.False(t, follow(2, 0, plan.Open), "the ledger has been recovered")
 }

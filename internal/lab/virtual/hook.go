@@ -1,6 +1,8 @@
 package virtual
 
 import (
+	"slices"
+
 	"github.com/ebbgate/ebbgate/internal/core/command"
 	"github.com/ebbgate/ebbgate/internal/core/hook"
 	"github.com/ebbgate/ebbgate/internal/core/rest"
@@ -49,13 +51,10 @@ func (w *world) recordRests(leader *controller) {
 }
 
 // cleared is report.Instance's. Virtual time keeps no finished answers, so a gate has cleared once its readers have theirs.
-func (m *machine) cleared() uint64 {
-	if !m.latch.Follow(m.held, m.seat) {
+func (m *machine) cleared(nowS float64) uint64 {
+	m.latch.Follow(m.held, m.seat)
+	if !m.latch.Shut(nowS) || slices.ContainsFunc(m.instances, func(in *instance) bool { return len(in.state.Runs()) > 0 }) {
 		return 0
 	}
-	empty := true
-	for _, in := range m.instances {
-		empty = empty && len(in.state.Runs()) == 0
-	}
-	return m.latch.Cleared(empty)
+	return m.latch.Cleared(nowS)
 }

@@ -53,7 +53,7 @@ func (m *machine) reportInto(nowS float64, states []report.Instance) report.Gate
 	if sense {
 		m.sensedS = nowS
 	}
-	cleared := m.cleared()
+	cleared := m.cleared(nowS)
 	for i, in := range m.instances {
 		stats := in.catchUp()
 		if len(in.runs) > 0 && (stats.Steps == in.reportedSteps || stats.Waiting > 0 || in.account.Lags(nowS, in.runs[0].ticket)) {

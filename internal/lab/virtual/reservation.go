@@ -50,7 +50,7 @@ type reservation struct {
 
 func (in *instance) propose(r *request, proposal *wire.Proposal) (*reservation, wire.Reply) {
 	m, now := in.machine, in.now()
-	if m.latch.Shut() {
+	if m.latch.Shut(now.S) {
 		return nil, wire.Reply{Refusal: fleet.RefusedClosed, Draining: m.stopped > 0}
 	}
 	ticket, refusal, load := in.state.Propose(now, &proposal.Proposal, false, m.held, m.seat, in.position)

@@ -21,11 +21,17 @@ const restScale = 0.02
 
 var everyController = scenario.Targets{"controller/0", "controller/1", "controller/2"}
 
-// playRest plays limits/rest, whose command lasts from 90 to 490 s, and requires that no request suffers.
+// deepCut comes with no notice, and lasts from 90 to 490 s.
+func deepCut(kw float64) []scenario.Event {
+	return []scenario.Event{{AtS: 90, Curtail: &scenario.Command{CutKW: kw, ForS: 400, DueInS: 300}}}
+}
+
+// playRest plays such a cut on the site of limits/rest, and requires that no request suffers.
 func playRest(t *testing.T, edit func(*scenario.Scenario)) *score.Report {
 	t.Helper()
 	s := load(t, "limits/rest", restScale)
 	s.Fleet.Routers, s.Facility.StuckShare = 4, new(0.0)
+	s.Events = deepCut(3600 * restScale)
 	edit(s)
 	require.NoError(t, s.Complete())
 	report := play(t, s)
@@ -88,16 +94,15 @@ func TestTheDepthOnOfferAtFiveMinutesIsDelivered(t *testing.T) {
 		offeredKW := 0.0
 		s := load(t, "limits/rest", restScale)
 		s.Fleet.Routers, s.Facility.HostFactor, s.DurationS = 4, hostFactor, 490
-		command := s.Events[0]
-		s.Events = nil
 		quiet := *s
-		quiet.DurationS = command.AtS
+		quiet.DurationS, quiet.Events = 90, nil
 		watch := func(settings planner.Settings) virtual.Planner {
-			return depthWatcher{planner.New(settings), command.AtS, &offeredKW}
+			return depthWatcher{planner.New(settings), quiet.DurationS, &offeredKW}
 		}
 		_, err := virtual.Run(t.Context(), &quiet, virtual.Options{Policy: virtual.Policy{NewPlanner: watch}})
 		require.NoError(t, err)
-		command.Curtail.CutKW, s.Events = offeredKW, []scenario.Event{command}
+		s.Events = deepCut(offeredKW)
+		require.NoError(t, s.Complete())
 		report := play(t, s)
 		assert.Empty(t, report.Violations)
 		assert.Greater(t, offeredKW, 0.45*report.Commands[0].BaselineKW, "no cut of the work alone is so deep")

@@ -178,7 +178,7 @@ func (g *Gate) Report(nowS float64) []report.Instance {
 			states[index].Foreign = max(states[index].Foreign, 1)
 		}
 		in.mu.Unlock()
-		states[index].Cleared = g.resting.cleared()
+		states[index].Cleared = g.resting.cleared(nowS)
 		if g.MeasuredW != nil {
 			states[index].MeasuredW = g.MeasuredW(nowS, g.Machine.Engines[index].GPUs)
 		}

@@ -114,7 +114,7 @@ func (g *Gate) handOver(ctx context.Context, routers func() []io.Writer) {
 		}
 		r.mu.Unlock()
 	}
-	if g.resting.cleared() == 0 {
+	if !g.resting.hasPassedOn() {
 		g.passOn(ctx, routers)
 	}
 	g.keeps.Store(false)
