@@ -132,10 +132,7 @@ func (p *part) getReady(ctx context.Context, workDir string) error {
 	p.say("started %d processes", len(p.cluster.Processes()))
 	ctx, cancel := context.WithTimeout(ctx, max(time.Until(p.Start), 0)+p.Patience)
 	defer cancel()
-	if err := p.awaitSite(ctx); err != nil {
-		return err
-	}
-	start, err := p.askStarter(ctx, "")
+	start, err := p.awaitStart(ctx)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -47,7 +48,7 @@ func newStarter(hosts int, token string, asked time.Time) *starter {
 	return s
 }
 
-// ServeHTTP takes a host's word that it is ready, or why it never will be. It replies with the start, with 410 if there
+// ServeHTTP takes a host's word that it is ready, that it is not yet, or why it never will be. It replies with the start, with 410 if there
 // will be none, or with 503 and the hosts that it waits for.
 func (s *starter) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	host, err := strconv.Atoi(r.FormValue("host"))
@@ -57,7 +58,7 @@ func (s *starter) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.missing = slices.DeleteFunc(s.missing, func(other int) bool { return other == host })
+	s.missing = slices.DeleteFunc(s.missing, func(other int) bool { return other == host && !r.Form.Has("waiting") })
 	switch failure := r.FormValue("failure"); {
 	case s.failure != nil || !s.start.IsZero():
 	case failure != "":
@@ -97,9 +98,28 @@ func (p *part) serveStart(ctx context.Context) (stop func(), err error) {
 	return func() { _ = server.Close() }, nil
 }
 
-// askStarter tells the starter that this host is ready, or its failure, until it has an answer or ctx ends.
-func (p *part) askStarter(ctx context.Context, failure string) (start time.Time, err error) {
-	query := url.Values{"host": {strconv.Itoa(p.Index)}, "failure": {failure}}
+// awaitStart returns once all hosts are ready. It gives up as soon as another host has.
+func (p *part) awaitStart(ctx context.Context) (time.Time, error) {
+	waiting, stop := context.WithCancel(ctx)
+	var calledOff error
+	var asking sync.WaitGroup
+	asking.Go(func() {
+		defer stop()
+		if _, err := p.askStarter(waiting, url.Values{"waiting": {""}}); waiting.Err() == nil {
+			calledOff = err
+		}
+	})
+	err := p.awaitSite(waiting)
+	stop()
+	if asking.Wait(); calledOff != nil || err != nil {
+		return time.Time{}, cmp.Or(calledOff, err)
+	}
+	return p.askStarter(ctx, url.Values{})
+}
+
+// askStarter repeats this host's word until there is a start, or will be none, or ctx ends.
+func (p *part) askStarter(ctx context.Context, query url.Values) (start time.Time, err error) {
+	query.Set("host", strconv.Itoa(p.Index))
 	address := fmt.Sprintf("http://%s/start?%s", p.plan.Hosts[p.plan.starterHost()].Echo, query.Encode())
 	for {
 		text, askErr := look(ctx, address, p.site.Cluster.OperatorToken)
@@ -128,7 +148,7 @@ func (p *part) giveUp(ctx context.Context, failure error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastWord)
 	defer cancel()
 	text := failure.Error()
-	_, _ = p.askStarter(ctx, text[:min(len(text), mostBytes)]) // If it is not heard, they run out of patience.
+	_, _ = p.askStarter(ctx, url.Values{"failure": {text[:min(len(text), mostBytes)]}}) // If it is not heard, they run out of patience.
 	if p.Index == p.plan.starterHost() {
 		<-ctx.Done()
 	}

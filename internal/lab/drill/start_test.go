@@ -25,6 +25,7 @@ func TestTheRunStartsOnceEveryHostIsReady(t *testing.T) {
 			s := newStarter(3, "ours", launched.Add(6*time.Second))
 			code, _ := tell(s, "theirs", "host=1")
 			assert.Equal(t, http.StatusGone, code)
+			tell(s, "ours", "host=1&waiting=")
 			_, text := tell(s, "ours", "host=0")
 			assert.Equal(t, "hosts 1-2 are not ready\n", text)
 			tell(s, "ours", "host=1")
