@@ -306,23 +306,4 @@ One was a context of 37,500 tokens on the rack, which began again 0.15 s after t
 
 The early offer fell from 860 to 640 kW between 50 and 60 s, just as in the rehearsal, so the longer search has not cured that at this size. Virtual time did not start idle here, but at a fifth of the size that made no such difference.
 
-## The rules in detail, as of 0.6.0
-
-A third column in `hosts.txt` chooses roles: `controller`, `meter`, `router`, `load` or `gate`. If a request is late with no fault, look first at each host's stalls in `host.csv.gz`.
-
-To partition real hosts or cut their power, give the event `outside: true`. The plan prints which hosts you must strike, and another host records when they fell silent. Leave the meter and load hosts in reach of both sides.
-Once a host has its power back, run its `drill host` command again to pack its records.
-
-Each host plays its own timetable. The hosts need a private network, names that resolve, and clocks that agree to tens of milliseconds.
-
-```sh
-for i in $(seq 0 59); do echo "host$i 8"; done > hosts.txt   # names and cores
-ebbgate drill faults/peak-with-faults --hosts hosts.txt --out plan --stream-interval-ms 30
-START=$(( $(date +%s) + 150 ))
-# Copy this ebbgate and plan/ to every host. On each, with INDEX from 0:
-ebbgate drill host plan --index $INDEX --start $START --out records
-# Gather every host's records under one folder:
-ebbgate score gathered --out run
-```
-
-A third column in `hosts.txt` chooses roles: `controller`, `meter`, `router`, `load` or `gate`.
+[The manual](../docs/drills.md#on-separate-machines) has the steps, and [a later entry](probing-hosts.md) what has changed since.

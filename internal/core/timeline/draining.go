@@ -26,6 +26,7 @@ type draining struct {
 	Busy, Emptied slots
 	Pools         map[fleet.Pool]*drained
 
+	roles   []plan.Role
 	roster  *plan.Roster
 	members map[string]*plan.Member
 }
@@ -71,9 +72,9 @@ func (d *draining) follow(sent *Sent, newLeader bool) {
 				continue
 			}
 			role := sent.Plan.Roles[slot]
-			switch closed := role == plan.Closed || role == plan.Capped; {
-			case d.Busy.has(slot) && (closed || role == plan.Out && newLeader):
-			case closed && !d.Shed && sent.Loads[slot] > 0 && !d.Emptied.has(slot):
+			switch {
+			case d.Busy.has(slot) && (role != plan.Out || newLeader):
+			case closes(role) && !d.Shed && sent.Loads[slot] > 0 && !d.Emptied.has(slot):
 				d.pool(pool).Busy++
 			default:
 				continue
@@ -85,8 +86,10 @@ func (d *draining) follow(sent *Sent, newLeader bool) {
 	for name, pool := range d.Pools {
 		pool.Reopened, pool.Busy = pool.Reopened+pool.Busy-still[name], still[name]
 	}
-	d.Busy, d.Shed = busy, d.Shed || !sent.Shedding
+	d.Busy, d.Shed, d.roles = busy, d.Shed || !sent.Shedding, sent.Plan.Roles
 }
+
+func closes(role plan.Role) bool { return role == plan.Closed || role == plan.Capped }
 
 func (d *draining) pool(name fleet.Pool) *drained {
 	if d.Pools[name] == nil {
@@ -103,23 +106,30 @@ func (d *draining) hear(heardS float64, gate *report.Gate) {
 	}
 	for at := range gate.Instances {
 		slot, instance := member.FirstSlot+plan.Slot(at), &gate.Instances[at]
-		if !d.Busy.has(slot) || len(instance.Running) > 0 || !instance.Up {
+		if !d.Busy.has(slot) {
 			continue
 		}
-		d.Busy.flip(slot)
-		d.Emptied.flip(slot)
-		now := int(math.Ceil(heardS * ticksPerS))
-		emptied := Emptied{Machine: member.Name, Instance: member.Instances[at].Name, AtS: float64(now) / ticksPerS}
-		if count := len(instance.Finished); count > 0 {
-			answer := &instance.Finished[count-1]
-			emptied.Tokens = int(answer.Growth.ToTokens)
-			emptied.BeganS = new(heardS - float64(answer.FirstTokenS) - float64(answer.PerTokenS)*float64(max(emptied.Tokens-1, 0)))
+		switch pool := d.pool(member.Instances[at].Pool); {
+		case len(instance.Started) > 0 && !closes(d.roles[slot]): // Plans open and close an instance often. Only new work undoes its draining.
+			d.Busy.flip(slot)
+			pool.Busy, pool.Reopened = pool.Busy-1, pool.Reopened+1
+		case len(instance.Running) == 0 && instance.Up:
+			d.Busy.flip(slot)
+			d.Emptied.flip(slot)
+			pool.add(heardS, Emptied{Machine: member.Name, Instance: member.Instances[at].Name}, instance.Finished)
 		}
-		d.pool(member.Instances[at].Pool).add(now, emptied)
 	}
 }
 
-func (p *drained) add(now int, emptied Emptied) {
+// add counts an instance that is empty, given the answers that ended there last.
+func (p *drained) add(heardS float64, emptied Emptied, answers []report.Finished) {
+	now := int(math.Ceil(heardS * ticksPerS))
+	emptied.AtS = float64(now) / ticksPerS
+	if len(answers) > 0 {
+		last := &answers[len(answers)-1]
+		emptied.Tokens = int(last.Growth.ToTokens)
+		emptied.BeganS = new(heardS - float64(last.FirstTokenS) - float64(last.PerTokenS)*float64(max(emptied.Tokens-1, 0)))
+	}
 	if len(p.Ticks) == 0 || p.Ticks[len(p.Ticks)-1].At < now {
 		p.Ticks = append(p.Ticks, tick{At: now})
 	}

@@ -68,7 +68,7 @@ type Arrival struct {
 // Closed says when the instances that were closed while the site was shedding were empty. Last has the latest first.
 type Closed struct {
 	Progress
-	// Reopened more were opened again, or were lost, before they were empty.
+	// Reopened more were opened again and given work, or were lost, before they were empty.
 	Reopened int       `json:"reopened"`
 	Last     []Emptied `json:"last,omitempty"`
 }

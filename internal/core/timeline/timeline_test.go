@@ -94,7 +94,11 @@ func TestANewLeaderGoesOnWithTheClosedInstances(t *testing.T) {
 	for gate := range 5 {
 		s.empty(gate, 101+0.25*float64(gate))
 	}
-	s.next.Shedding, s.next.Plan.Roles[12] = false, plan.Open
+	s.next.Shedding, s.next.Plan.Roles[12], s.next.Plan.Roles[8] = false, plan.Open, plan.Open
+	s.plan(102)
+	for _, gate := range []int{7, 12} { // The first is closed, and takes overflow. Gate 8 is open, and takes nothing.
+		s.Gate(102.05, &report.Gate{Name: gateName(gate), Instances: []report.Instance{{Up: true, Running: []report.Answer{1}, Started: []report.Started{{}}}}})
+	}
 	s.plan(102.1)
 	s.handOver(t)
 
