@@ -2,6 +2,7 @@ package place
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
@@ -155,7 +156,23 @@ func (s *Search) joulesOn(nowS float64, i *instance, room *plan.Room, prices *pl
 	}
 	stallJ := stallW * profile.PrefillS(readTokens) * room.HeldShare * float64(profile.KVTokens) / stalledTokens
 	pushJ := room.Crowding * prices.Near.J(profile, addedTokens)
-	return joules + stallJ + pushJ + s.answerJ(nowS, i, room, prices)
+	return joules + stallJ + pushJ + s.answerJ(nowS, i, room, prices) + s.laterJ(i, room, prices)
+}
+
+// laterJ is the part that is for the context's later turns, in a cut. They keep the instance awake unless other tied turns do,
+// or else the context must move then.
+func (s *Search) laterJ(i *instance, room *plan.Room, prices *plan.Prices) float64 {
+	if !s.context.keep || prices.Whole() && knob("WHOLE", 0) == 0 {
+		return 0
+	}
+	profile := &i.spec.Profile
+	stayJ := knob("LATER", 3) * awakeShare * plan.AwakeJ(profile, float64(s.job.Answer.Tokens))
+	others := room.TiedTurns
+	if i != s.context.home {
+		others *= max(1-room.Crowding/knob("CR", 0.05), 0)
+	}
+	w := knob("LW", 2) * numeric.Clamp(2-float64(s.job.PromptTokens)/float64(profile.KVTokens)*knob("SM", 0), 0, 1)
+	return w * math.Exp(-others) * min(stayJ, prices.Far.J(profile, float64(s.job.PromptTokens)))
 }
 
 // answerJ is the part of that which is for the time that its answer takes.

@@ -33,6 +33,8 @@ type Room struct {
 	Crowding float64
 	// SlackS is the longest prefill that its running answers could wait for.
 	SlackS float64
+	// TiedTurns is how many turns that are tied to it it has lately had running, on average.
+	TiedTurns float64
 }
 
 // The columns. A later release may add more.
@@ -43,11 +45,12 @@ const (
 	heldColumn
 	crowdingColumn
 	slackColumn
+	tiedColumn
 	columnCount
 )
 
-// HeldShare, Crowding and SlackS are counted in these units. Only the first is on a linear scale.
-const heldUnit, crowdingUnit, slackUnitS = 1.0 / 64, 0.005, 0.01
+// These are the units of HeldShare and TiedTurns, which are on a linear scale, and of Crowding and SlackS.
+const heldUnit, tiedUnit, crowdingUnit, slackUnitS = 1.0 / 64, 1.0 / 8, 0.005, 0.01
 
 // Rooms is a Loads whose number of slots is known. The zero value knows of no room.
 type Rooms struct {
@@ -83,6 +86,7 @@ func (r Rooms) Set(slot Slot, load Load, room *Room) {
 	if r.Priced() {
 		set(leftColumn, RoughOf(room.LeftTokens))
 		set(heldColumn, Rough(math.Round(numeric.Clamp(room.HeldShare, 0, 1)/heldUnit)))
+		set(tiedColumn, Rough(math.Round(numeric.Clamp(room.TiedTurns/tiedUnit, 0, math.MaxUint8))))
 		set(crowdingColumn, RoughOf(room.Crowding/crowdingUnit))
 		set(slackColumn, RoughOf(room.SlackS/slackUnitS))
 	}
@@ -96,6 +100,7 @@ func (r Rooms) Of(slot Slot) Room {
 	return Room{
 		Tokens: r.Tokens(slot), LeftTokens: r.cell(leftColumn, slot).Count(), HeldShare: heldUnit * float64(r.cell(heldColumn, slot)),
 		Crowding: crowdingUnit * r.cell(crowdingColumn, slot).Count(), SlackS: slackUnitS * r.cell(slackColumn, slot).Count(),
+		TiedTurns: tiedUnit * float64(r.cell(tiedColumn, slot)),
 	}
 }
 

@@ -95,9 +95,10 @@ func (p *pool) followContexts(elapsedS float64) {
 	p.WaitedTokens = m.WaitedTokens / mixS
 	p.Near, p.Far = p.tier.fetches()
 
-	tied := 0.0
+	tied, newShare := 0.0, float32(1-numeric.Fade(elapsedS, arrivalsS))
 	for _, i := range p.usable {
-		tied += boolShare(i.tied)
+		tied += boolShare(i.tied > 0)
+		i.tiedTurns += newShare * (float32(i.tied) - i.tiedTurns)
 	}
 	numeric.Approach(&p.Tied.Exposure, -math.Log1p(-tied/float64(len(p.usable)+1)), elapsedS, arrivalsS)
 	if p.Busy > 0 {
@@ -125,6 +126,6 @@ func (p *pool) roomOf(i *instance) plan.Room {
 		}
 	}
 	room.HeldShare = numeric.Ratio(float64(i.KVTokens), float64(i.Hardware.Profile.KVTokens))
-	room.Crowding, room.SlackS = float64(i.crowding), float64(i.slackS)
+	room.Crowding, room.SlackS, room.TiedTurns = float64(i.crowding), float64(i.slackS), float64(i.tiedTurns)
 	return room
 }

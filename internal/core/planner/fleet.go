@@ -78,11 +78,14 @@ type instance struct {
 	// suspect is set if it is up, but may hang.
 	suspect bool
 	// From its last report:
-	up, hung, mayShare, tied            bool
+	up, hung, mayShare                  bool
 	roomTokens                          plan.Rough
 	modelW, measuredW, reportedSlowdown float32
 	crowding, slackS                    float32
-	foreignPeak                         foreignPeak
+	tied                                uint8
+	// tiedTurns is the recent mean of tied.
+	tiedTurns   float32
+	foreignPeak foreignPeak
 	forecast.Instance
 	// few holds its Answers if they fit, as most do, so that reading them waits for no other memory.
 	few     [6]report.Answer

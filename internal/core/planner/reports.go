@@ -62,7 +62,7 @@ func (m *machine) store(states []report.Instance) {
 		i.up, i.hung, i.mayShare, m.host = state.Up, state.Hung, state.MayShare, state.Host
 		i.Load, i.roomTokens = state.Load, state.RoomTokens
 		i.Foreign = int32(min(state.Foreign, math.MaxInt32))
-		i.crowding, i.slackS, i.ReadingS, i.tied = state.Crowding, state.SlackS, state.ReadingS, state.Tied > 0
+		i.crowding, i.slackS, i.ReadingS, i.tied = state.Crowding, state.SlackS, state.ReadingS, uint8(min(state.Tied, math.MaxUint8))
 		i.KVTokens, m.rest.cleared = state.KVTokens, state.Cleared
 		i.modelW = state.ModelW
 		i.measuredW = state.MeasuredW
