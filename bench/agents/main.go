@@ -75,7 +75,7 @@ func options(w *witness) virtual.Options {
 	if *cachesLostS > 0 {
 		lostAtS = []float64{*cachesLostS}
 	}
-	return virtual.Options{Policy: chosen, Sink: w, SkipBacklog: true, CachesLostAtS: lostAtS}
+	return virtual.Options{Policy: chosen, Sink: w, StopAtEnd: true, CachesLostAtS: lostAtS}
 }
 
 func playSite(path string) {
@@ -162,6 +162,9 @@ func phase(atS float64) int {
 func (w *witness) Request(r record.Request) {
 	if target := record.LarkspurTargets()[r.Class]; *verbose && r.MayWaitS == 0 && r.PaceS > target.FirstTokenS(r.PromptTokens) {
 		fmt.Printf("\nLATE id %d sent %.2f prompt %d first %.2f pace %.2f", r.ID, r.SentS, r.PromptTokens, r.FirstS, r.PaceS)
+	}
+	if *verbose && r.Outcome == record.Refused {
+		fmt.Printf("\nREFUSED sent %.2f prompt %d after %.2f turn %v", r.SentS, r.PromptTokens, r.EndS-r.SentS, r.Turn)
 	}
 	if at := phase(r.SentS); at >= 0 && r.Turn && r.PromptTokens >= longTurnTokens && r.Outcome == record.Completed {
 		w.turnS[at].add(r.EndS - r.SentS)

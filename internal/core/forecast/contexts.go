@@ -106,7 +106,7 @@ func (p *Pool) LooseFactor() float64 {
 // ReadingErrorW is the standard deviation of the estimate of the pool's power, for the seconds in which no meter has corrected it.
 // Gates know neither whether a long prompt has hit nor how far it has been read until its first token.
 func (p *Pool) ReadingErrorW() float64 {
-	const readingError = 0.04 // of the power of its prompts
+	const readingError = 0.12 // of the power of its prompts
 	if !p.Priced {
 		return 0
 	}

@@ -25,6 +25,10 @@ const (
 	stallW, stalledTokens = 100, 65_000
 	// Outside a cut, it is charged readyShare of the energy of keeping an instance awake past a cut's deadline.
 	readyShare = 0.4
+	// A context is taken to have laterTurns to come. Energy in a cut is worth cutWorth times that before it.
+	laterTurns, cutWorth = 3, 2
+	// Contexts of up to smallShare of a cache gather, and none of twice that. They do so on instances whose Crowding is under roomyCrowding.
+	smallShare, roomyCrowding = 0.05, 0.05
 	// A turn waits for its home only if moving its context would cost over waitShare of reading it all.
 	waitShare = 0.5
 )
@@ -159,20 +163,20 @@ func (s *Search) joulesOn(nowS float64, i *instance, room *plan.Room, prices *pl
 	return joules + stallJ + pushJ + s.answerJ(nowS, i, room, prices) + s.laterJ(i, room, prices)
 }
 
-// laterJ is the part that is for the context's later turns, in a cut. They keep the instance awake unless other tied turns do,
-// or else the context must move then.
+// laterJ is the part that is for the context's later turns, in a cut. They keep the instance awake unless other tied turns do, or else
+// the context must move then. So contexts gather, but only small ones, and where the cache has room: others would push each other out.
 func (s *Search) laterJ(i *instance, room *plan.Room, prices *plan.Prices) float64 {
-	if !s.context.keep || prices.Whole() && knob("WHOLE", 0) == 0 {
+	profile, tokens := &i.spec.Profile, float64(s.job.PromptTokens)
+	smallness := numeric.Clamp(2-tokens/(smallShare*float64(profile.KVTokens)), 0, 1)
+	if !s.context.keep || prices.Whole() || smallness == 0 {
 		return 0
 	}
-	profile := &i.spec.Profile
-	stayJ := knob("LATER", 3) * awakeShare * plan.AwakeJ(profile, float64(s.job.Answer.Tokens))
 	others := room.TiedTurns
 	if i != s.context.home {
-		others *= max(1-room.Crowding/knob("CR", 0.05), 0)
+		others *= max(1-room.Crowding/roomyCrowding, 0)
 	}
-	w := knob("LW", 2) * numeric.Clamp(2-float64(s.job.PromptTokens)/float64(profile.KVTokens)*knob("SM", 0), 0, 1)
-	return w * math.Exp(-others) * min(stayJ, prices.Far.J(profile, float64(s.job.PromptTokens)))
+	stayJ := laterTurns * awakeShare * plan.AwakeJ(profile, float64(s.job.Answer.Tokens))
+	return cutWorth * smallness * math.Exp(-others) * min(stayJ, prices.Far.J(profile, tokens))
 }
 
 // answerJ is the part of that which is for the time that its answer takes.

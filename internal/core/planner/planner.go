@@ -156,7 +156,6 @@ func (p *Planner) Step(nowS float64, order *plan.Order) Decision {
 		p.peers.forecastShare = p.peerRoomShare()
 	}
 	rests := p.planRests(nowS, next)
-	p.dbg(nowS, choice.Busy) //DBG
 	status := p.status(nowS, &choice)
 	status.UncountedKW = uncountedKW
 	p.power.FollowUncut(status.UncutKW)
