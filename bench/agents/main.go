@@ -27,7 +27,7 @@ const (
 
 var (
 	policy      = flag.String("policy", "", "a rival's name")
-	steps       = flag.String("steps", "3000", "the cuts that are commanded 0, 30 and 60 s after the call, in kW for a unit")
+	steps       = flag.String("steps", "3000", "the cuts that are commanded 0, 30 and 60 s after the call, in kW for a unit; or \"offer\" for all that is on offer")
 	callS       = flag.Float64("call", 600, "when the call comes")
 	holdS       = flag.Float64("hold", 120, "how long it lasts")
 	seed        = flag.Uint64("seed", 1, "seed of the engines and the nodes")
@@ -59,6 +59,9 @@ func check(err error) {
 }
 
 func commands(scale float64) (events []scenario.Event) {
+	if *steps == "offer" {
+		return []scenario.Event{{AtS: *callS, Curtail: &scenario.Command{OfferShare: 1, ForS: *holdS}}}
+	}
 	for step, text := range strings.Split(*steps, ",") {
 		kw, err := strconv.ParseFloat(text, 64)
 		check(err)
@@ -75,7 +78,7 @@ func options(w *witness) virtual.Options {
 	if *cachesLostS > 0 {
 		lostAtS = []float64{*cachesLostS}
 	}
-	return virtual.Options{Policy: chosen, Sink: w, StopAtEnd: true, CachesLostAtS: lostAtS}
+	return virtual.Options{Policy: chosen, Sink: w, SkipBacklog: true, CachesLostAtS: lostAtS}
 }
 
 func playSite(path string) {
