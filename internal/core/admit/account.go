@@ -230,16 +230,8 @@ func (a *Account) Propose(nowS float64, proposal Proposal, current plan.Held, se
 	}
 	proposal.Chain = proposal.Chain.Salted(proposal.Passage.Salt)
 	candidate := a.newTicket(nowS, &proposal, class)
-	if proposal.Home && candidate.reuse.lost() {
-		if a.stillReads(&proposal) {
-			return nil, fleet.RefusedPrefill
-		}
-		if !candidate.loads() {
-			return nil, fleet.RefusedClosed
-		}
-	}
-	if !proposal.LastResort && a.risksSlowTier(nowS, &candidate, current) {
-		return nil, fleet.RefusedClosed
+	if refusal := a.lacksContext(nowS, &proposal, &candidate, current); refusal != fleet.Admitted {
+		return nil, refusal
 	}
 	if proposal.Workers {
 		a.considerWorkers(&candidate)

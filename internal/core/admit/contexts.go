@@ -1,8 +1,12 @@
 package admit
 
-import "github.com/ebbgate/ebbgate/internal/core/report"
+import (
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/report"
+)
 
-// This file tells the planner what it needs to price a context here, and to forecast a pool of long contexts.
+// This file has how a request stands to its conversation's earlier turns, and what the planner needs to price a context here.
 
 // mostSlackS stands for the slack of an empty instance. No context takes longer to read.
 const mostSlackS = 60.0
@@ -43,4 +47,16 @@ func (a *Account) reportPrices(nowS float64, state *report.Instance) {
 	}
 	state.Tied, state.Crowding = tied, float32(crowding)
 	state.ReadingS, state.SlackS = float32(a.observer.backlogS), float32(slackS-a.observer.backlogS)
+}
+
+// lacksContext turns away a request that has come for a context which the engine no longer has, or would have to wait too long for.
+func (a *Account) lacksContext(nowS float64, proposal *Proposal, candidate *Ticket, current plan.Held) fleet.Refusal {
+	lost := proposal.Home && candidate.reuse.lost()
+	switch {
+	case lost && a.stillReads(proposal):
+		return fleet.RefusedPrefill
+	case lost && !candidate.loads(), !proposal.LastResort && a.risksSlowTier(nowS, candidate, current):
+		return fleet.RefusedClosed
+	}
+	return fleet.Admitted
 }

@@ -430,7 +430,7 @@ func (in *Instance) Tick(now Now) (checks health.Checks, ended []*Run) {
 	in.noteReplies()
 	deferred, needsGauges := in.findDeferred(now)
 	need := in.review(now)
-	need.Gauges = need.Gauges || needsGauges
+	need.Gauges = need.Gauges || needsGauges || in.watchesLoads()
 	checks = in.engine.Tick(now.AwakeS, need)
 	in.applyHealth()
 	for _, r := range in.runs {
@@ -467,7 +467,6 @@ func (in *Instance) review(now Now) health.Need {
 		if r.state == Prefilling {
 			r.firstS = max(r.firstS, gaugeMargin*heldS)
 		}
-		need.Gauges = need.Gauges || in.slowTier && r.state == Prefilling && r.Ticket.WaitsForTier()
 		if r.state == Prefilling && in.lags(now, r) {
 			r.lagged, need.Gauges = true, true
 		}
