@@ -27,7 +27,7 @@ const (
 
 var (
 	policy      = flag.String("policy", "", "a rival's name")
-	steps       = flag.String("steps", "3000", "the cuts that are commanded 0, 30 and 60 s after the call, in kW for a unit")
+	steps       = flag.String("steps", "3000", "the cuts that are commanded 0, 30 and 60 s after the call, in kW for a unit; or \"offer\" for all that is on offer")
 	callS       = flag.Float64("call", 600, "when the call comes")
 	holdS       = flag.Float64("hold", 120, "how long it lasts")
 	seed        = flag.Uint64("seed", 1, "seed of the engines and the nodes")
@@ -59,6 +59,9 @@ func check(err error) {
 }
 
 func commands(scale float64) (events []scenario.Event) {
+	if *steps == "offer" {
+		return []scenario.Event{{AtS: *callS, Curtail: &scenario.Command{OfferShare: 1, ForS: *holdS}}}
+	}
 	for step, text := range strings.Split(*steps, ",") {
 		kw, err := strconv.ParseFloat(text, 64)
 		check(err)
@@ -162,6 +165,9 @@ func phase(atS float64) int {
 func (w *witness) Request(r record.Request) {
 	if target := record.LarkspurTargets()[r.Class]; *verbose && r.MayWaitS == 0 && r.PaceS > target.FirstTokenS(r.PromptTokens) {
 		fmt.Printf("\nLATE id %d sent %.2f prompt %d first %.2f pace %.2f", r.ID, r.SentS, r.PromptTokens, r.FirstS, r.PaceS)
+	}
+	if *verbose && r.Outcome == record.Refused {
+		fmt.Printf("\nREFUSED sent %.2f prompt %d after %.2f turn %v", r.SentS, r.PromptTokens, r.EndS-r.SentS, r.Turn)
 	}
 	if at := phase(r.SentS); at >= 0 && r.Turn && r.PromptTokens >= longTurnTokens && r.Outcome == record.Completed {
 		w.turnS[at].add(r.EndS - r.SentS)
