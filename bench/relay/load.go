@@ -54,8 +54,10 @@ type load struct {
 	lines  corpus
 
 	tokens, open atomic.Int64
-	mu           sync.Mutex
-	samples      samples
+	// longestSilence is a time.Duration.
+	longestSilence atomic.Int64
+	mu             sync.Mutex
+	samples        samples
 }
 
 func newLoad(shape shape, lines corpus, r *relay, mostConns int) *load {
@@ -138,7 +140,7 @@ func (l *load) ask(ctx context.Context, pool larkspur.Pool, number, tokens int) 
 	case !l.streamed:
 		return l.readWhole(response.Body, sent, number, tokens)
 	}
-	return l.readStream(response.Body, sent, number, tokens)
+	return l.readStream(timedReader{response.Body, &l.longestSilence}, sent, number, tokens)
 }
 
 var (

@@ -59,6 +59,8 @@ type conn struct {
 	securedAt time.Time
 	// uploadingBytes is the sum of its requests' timedBody.owedBytes.
 	uploadingBytes atomic.Int64
+	// held is set by HoldWrites.
+	held atomic.Pointer[chan struct{}]
 	// reused is set once a request has ended on it.
 	reused atomic.Bool
 	// requests counts those that are being served.

@@ -7,6 +7,10 @@ import (
 	"github.com/ebbgate/ebbgate/internal/serve/upstream"
 )
 
+// A pump leaves its sweeper after patientTurns in a row that find nothing, and is then woken for its next event.
+// If that too is followed by nothing, it leaves after briefTurns.
+const patientTurns, briefTurns = 25, 4
+
 // pump moves one call's events from its engine to its run. Events that can wait are read in sweeps.
 // The run's own goroutine wakes for the others, for a flood, and for a connection that ends.
 type pump struct {
@@ -18,7 +22,10 @@ type pump struct {
 	// sweeps is how often it has a turn, or 0 while no event may wait. joined is set once a sweeper has it.
 	sweeps int
 	joined bool
-	events int
+	// emptyTurns counts its latest sweeps that found nothing. quiet is set from when it leaves until a sweep finds something.
+	emptyTurns int
+	quiet      bool
+	events     int
 	// end is the error or io.EOF that ended the events.
 	end error
 }
@@ -38,7 +45,7 @@ func (p *pump) look() (done bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for found := true; found && p.end == nil; {
-		found = p.turn(nil)
+		found, p.emptyTurns = p.turn(nil), 0
 	}
 	if p.sweeps > 0 && !p.joined {
 		p.joined = true
@@ -54,12 +61,27 @@ func (p *pump) sweep(count int, batch *gatelink.Batch) (stays bool) {
 	}
 	defer p.mu.Unlock()
 	if p.end == nil && p.sweeps > 0 && count%p.sweeps == 0 {
-		p.turn(batch)
+		found := p.turn(batch)
 		if p.end != nil {
 			p.stream.Interrupt()
+		} else if p.fellQuiet(found) {
+			p.sweeps, p.joined = 0, false
+			p.stream.Mute(false)
 		}
 	}
-	return p.end == nil
+	return p.end == nil && p.joined
+}
+
+func (p *pump) fellQuiet(found bool) bool {
+	if found {
+		p.emptyTurns, p.quiet = 0, false
+		return false
+	}
+	if p.emptyTurns++; p.emptyTurns < briefTurns || !p.quiet && p.emptyTurns < patientTurns {
+		return false
+	}
+	p.emptyTurns, p.quiet = 0, true
+	return true
 }
 
 // turn passes on what has arrived, and reports whether more may have.

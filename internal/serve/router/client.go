@@ -33,8 +33,9 @@ type client struct {
 	stream bool
 	// cancel ends the request, as its client's leaving does.
 	cancel context.CancelFunc
-	// quietBeats counts the router's looks since the last write.
-	quietBeats atomic.Int32
+	// quietBeats counts the router's looks since the last write. A stream gets a heartbeat at mostQuietBeats.
+	quietBeats     atomic.Int32
+	mostQuietBeats int32
 
 	mu  sync.Mutex
 	out writer
@@ -68,7 +69,7 @@ func (c *client) nameRevision(revision string) {
 func (c *client) heartbeat() {
 	if c.mu.TryLock() {
 		defer c.mu.Unlock()
-		c.send([]byte(chat.Heartbeat), true)
+		c.send(heartbeatLine, true)
 	}
 }
 

@@ -72,7 +72,7 @@ func TestOnlyQuietStreamsGetHeartbeats(t *testing.T) {
 			assert.Zero(t, waiting.Len(), "the status must wait for the engine")
 			assert.Equal(t, "."+strings.Repeat(chat.Heartbeat, beat/heartbeatBeats), quiet.String())
 			talker.write([]byte("."), false)
-			all.beat()
+			all.beat(func() {})
 			synctest.Wait()
 		}
 		assert.Equal(t, chat.Heartbeat, waiting.String())

@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"sync/atomic"
 
-	"github.com/ebbgate/ebbgate/internal/base/node"
 	"github.com/ebbgate/ebbgate/internal/base/socket"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
@@ -51,8 +50,12 @@ func (p *ownPath) queueS(peer string) float64 {
 func (h *heartbeats) trips() (trips []reach.ClientTrip) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for c := range h.clients {
-		if smoothed, least, ok := socket.RoundTrip(node.Conn(c.request.Context())); ok {
+	for conn, watched := range h.conns {
+		c := watched.anyStream()
+		if c == nil {
+			continue
+		}
+		if smoothed, least, ok := socket.RoundTrip(conn); ok {
 			trips = append(trips, reach.ClientTrip{Peer: c.peer, Conn: c.request.RemoteAddr, SmoothedS: smoothed.Seconds(), LeastS: least.Seconds()})
 		}
 		if len(trips) == sampledStreams {
@@ -60,6 +63,15 @@ func (h *heartbeats) trips() (trips []reach.ClientTrip) {
 		}
 	}
 	return trips
+}
+
+func (w *watchedConn) anyStream() *client {
+	for c := range w.clients {
+		if c.stream {
+			return c
+		}
+	}
+	return nil
 }
 
 // watchPath is due after each tick of the router's Reach. The caller holds mu.

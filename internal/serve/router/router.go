@@ -226,7 +226,7 @@ func (rt *Router) Run(ctx context.Context) {
 	linked, unlink := context.WithCancel(context.WithoutCancel(ctx))
 	var running sync.WaitGroup
 	running.Go(func() { rt.links.Run(linked) })
-	running.Go(func() { rt.Clock.Every(linked, beatS, rt.heartbeats.beat) })
+	running.Go(func() { rt.sendHeartbeats(linked) })
 	running.Go(func() { rt.watchReach(linked) })
 	running.Go(func() { rt.tickQueues(linked) })
 	running.Go(func() { rt.Clock.Every(linked, scopeRenewS, rt.renewScopes) })

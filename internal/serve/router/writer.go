@@ -10,7 +10,7 @@ import (
 )
 
 // A client's write deadline is moved at most once a deadlineStep of real time.
-const deadlineStep = time.Second
+const deadlineStep = 10 * time.Second
 
 // writer is the last stage of every response, after which nothing grows. It gives the connection one part at a time, and
 // the next only when that has been taken. After a failure it writes nothing more.
