@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/base/node"
@@ -33,9 +32,8 @@ type client struct {
 	stream bool
 	// cancel ends the request, as its client's leaving does.
 	cancel context.CancelFunc
-	// quietBeats counts the router's looks since the last write. A stream gets a heartbeat at mostQuietBeats.
-	quietBeats     atomic.Int32
-	mostQuietBeats int32
+	// watch is set once the request has been accepted.
+	watch *watch
 
 	mu  sync.Mutex
 	out writer
@@ -115,7 +113,7 @@ func (c *client) writeNow(events []byte) bool {
 		c.mu.Unlock()
 		return false
 	}
-	c.quietBeats.Store(0)
+	c.watch.wrote()
 	data, _ := c.translate(events, nil) // a stream holds its own errors
 	if len(data) <= socket.PartBytes {
 		c.out.writePart(data, true)
@@ -147,7 +145,7 @@ func (c *client) sendTranslated(data []byte, flush bool) {
 	if !c.started {
 		c.start(len(data))
 	}
-	c.quietBeats.Store(0)
+	c.watch.wrote()
 	c.out.write(data, flush)
 }
 

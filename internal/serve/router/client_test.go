@@ -56,9 +56,11 @@ func TestWriteNowGivesUpOnAFullSocketAndKeepsTheOrder(t *testing.T) {
 func TestOnlyQuietStreamsGetHeartbeats(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var all heartbeats
+		key := "k"
 		open := func(stream bool) (*client, *bytes.Buffer) {
 			w := httptest.NewRecorder()
 			c := newClient(w, httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", nil))
+			c.request.Header.Set(chat.HeaderIdempotencyKey, key)
 			c.stream = stream
 			all.start(c)
 			return c, w.Body
@@ -67,10 +69,17 @@ func TestOnlyQuietStreamsGetHeartbeats(t *testing.T) {
 		paused, quiet := open(true)
 		talker, talked := open(true)
 		_, whole := open(false)
-		paused.write([]byte("."), false)
+		stopped, ended := open(true)
+		key = ""
+		unkeyed, rarely := open(true)
+		for _, c := range []*client{paused, stopped, unkeyed} {
+			c.write([]byte("."), false)
+		}
+		all.stop(stopped)
 		for beat := range statusBeats {
 			assert.Zero(t, waiting.Len(), "the status must wait for the engine")
 			assert.Equal(t, "."+strings.Repeat(chat.Heartbeat, beat/heartbeatBeats), quiet.String())
+			assert.Equal(t, "."+strings.Repeat(chat.Heartbeat, beat/unkeyedBeats), rarely.String())
 			talker.write([]byte("."), false)
 			all.beat(func() {})
 			synctest.Wait()
@@ -78,5 +87,6 @@ func TestOnlyQuietStreamsGetHeartbeats(t *testing.T) {
 		assert.Equal(t, chat.Heartbeat, waiting.String())
 		assert.NotContains(t, talked.String(), chat.Heartbeat)
 		assert.Zero(t, whole.Len())
+		assert.Equal(t, ".", ended.String())
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"github.com/ebbgate/ebbgate/internal/base/node"
 	"github.com/ebbgate/ebbgate/internal/base/socket"
@@ -11,11 +12,11 @@ import (
 )
 
 // A stream that has been quiet for heartbeatBeats shows its client, and any proxy between, that it is alive. Each stream
-// needs its own comment line, but those of one connection leave together. See journal/quiet-streams.md.
+// needs its own comment line, but those of one connection leave in one write. See journal/quiet-streams.md.
 const (
 	beatS          = 0.1
 	heartbeatBeats = 5
-	// A request with no idempotency key cannot go on at another router, so its client need not notice a silence as soon.
+	// A stream with no idempotency key cannot go on at another router, so its client need not notice a silence as soon.
 	unkeyedBeats = 9
 	// A heartbeat sends the status, which an engine may yet make a 400, as after fetching an image. So the
 	// first waits for the engine's first event, or for statusBeats, which is less than proxies wait.
@@ -27,47 +28,64 @@ const (
 var heartbeatLine = []byte(chat.Heartbeat)
 
 // heartbeats watches the clients of accepted requests. A timer for each would wake the router as often as its tokens do.
+// Those that do not stream get no heartbeat, and are only checked for having left.
 type heartbeats struct {
-	mu    sync.Mutex
-	conns map[net.Conn]*watchedConn
+	beats atomic.Int64
+
+	mu sync.Mutex
+	// wheel has each watch at the beat of its next look, modulo its length. A write does not move a watch: the look does.
+	wheel [unkeyedBeats + 1][]*watch
 }
 
-// watchedConn is a connection with accepted requests. Those that do not stream get no heartbeat, and are only watched.
-type watchedConn struct {
-	clients map[*client]struct{}
-	// restingBeats must pass before the kernel is asked about it again.
-	restingBeats int
+// watch is one client's place in the wheel.
+type watch struct {
+	all *heartbeats
+	// client is nil once it has stopped. heartbeats.mu guards it.
+	client      *client
+	conn        net.Conn
+	periodBeats int64
+	// dueBeat is that of its next heartbeat, and wroteBeat that of its last output.
+	dueBeat, wroteBeat atomic.Int64
+}
+
+// wrote puts off the next heartbeat. The watch may be nil.
+func (w *watch) wrote() {
+	if w != nil {
+		beat := w.all.beats.Load()
+		w.wroteBeat.Store(beat)
+		w.dueBeat.Store(beat + w.periodBeats)
+	}
 }
 
 func (h *heartbeats) start(c *client) {
-	c.mostQuietBeats = heartbeatBeats
-	if c.request.Header.Get(chat.HeaderIdempotencyKey) == "" {
-		c.mostQuietBeats = unkeyedBeats
+	if c.watch != nil {
+		return
 	}
-	// The client of a repeat has only so much patience, and a heartbeat renews it.
-	if header := c.request.Header; c.stream && header.Get(chat.HeaderLastEventID) == "" && header.Get(chat.HeaderRepeat) == "" {
-		c.quietBeats.Store(c.mostQuietBeats - statusBeats)
+	w, header := &watch{all: h, client: c, conn: node.Conn(c.request.Context()), periodBeats: heartbeatBeats}, c.request.Header
+	if c.stream && header.Get(chat.HeaderIdempotencyKey) == "" {
+		w.periodBeats = unkeyedBeats
 	}
-	conn := node.Conn(c.request.Context())
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.conns == nil {
-		h.conns = map[net.Conn]*watchedConn{}
+	c.watch = w
+	w.wrote()
+	// The client of a repeat has only so much patience, and a heartbeat renews it.
+	if header.Get(chat.HeaderLastEventID) == "" && header.Get(chat.HeaderRepeat) == "" {
+		w.dueBeat.Store(h.beats.Load() + statusBeats)
 	}
-	if h.conns[conn] == nil {
-		h.conns[conn] = &watchedConn{clients: map[*client]struct{}{}}
-	}
-	h.conns[conn].clients[c] = struct{}{}
+	h.schedule(w, h.beats.Load()+w.periodBeats)
+}
+
+func (h *heartbeats) schedule(w *watch, beat int64) {
+	slot := &h.wheel[beat%int64(len(h.wheel))]
+	*slot = append(*slot, w)
 }
 
 func (h *heartbeats) stop(c *client) {
-	conn := node.Conn(c.request.Context())
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if watched := h.conns[conn]; watched != nil {
-		if delete(watched.clients, c); len(watched.clients) == 0 {
-			delete(h.conns, conn)
-		}
+	if c.watch != nil {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		c.watch.client = nil
 	}
 }
 
@@ -83,25 +101,51 @@ func (rt *Router) sendHeartbeats(ctx context.Context) {
 
 func (h *heartbeats) beat(nextRound func()) {
 	sent := 0
-	for _, together := range h.look() {
+	for conn, streams := range h.look() {
 		if sent >= heartbeatsARound {
 			nextRound()
 			sent = 0
 		}
-		sendTogether(together)
-		sent += len(together)
+		sendTogether(conn, streams)
+		sent += len(streams)
 	}
 }
 
-// sendTogether gives a heartbeat to some streams of one connection. It does not wait for their client.
-func sendTogether(streams []*client) {
-	if len(streams) == 1 && !streams[0].writeNow(heartbeatLine) {
-		go streams[0].heartbeat()
+// look counts a beat, and returns the streams that are to get a heartbeat, by connection.
+func (h *heartbeats) look() map[net.Conn][]*client {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	beat, due := h.beats.Add(1), map[net.Conn][]*client{}
+	slot := &h.wheel[beat%int64(len(h.wheel))]
+	for _, w := range *slot {
+		c, next := w.client, beat+w.periodBeats
+		if c == nil {
+			continue
+		}
+		if beat >= w.wroteBeat.Load()+w.periodBeats {
+			c.cancelIfLeft(w.conn)
+		}
+		if dueBeat := w.dueBeat.Load(); dueBeat > beat {
+			next = min(next, dueBeat)
+		} else if c.stream {
+			due[w.conn] = append(due[w.conn], c)
+		}
+		h.schedule(w, next)
 	}
-	if len(streams) <= 1 {
+	clear(*slot)
+	*slot = (*slot)[:0]
+	return due
+}
+
+// sendTogether gives a heartbeat to some streams of one connection. It does not wait for their client.
+func sendTogether(conn net.Conn, streams []*client) {
+	if len(streams) == 1 {
+		if !streams[0].writeNow(heartbeatLine) {
+			go streams[0].heartbeat()
+		}
 		return
 	}
-	defer node.HoldWrites(node.Conn(streams[0].request.Context()))()
+	defer node.HoldWrites(conn)()
 	var begun sync.WaitGroup
 	begun.Add(len(streams))
 	for _, c := range streams {
@@ -113,45 +157,10 @@ func sendTogether(streams []*client) {
 	begun.Wait()
 }
 
-// look counts a beat, and returns the streams that are to get a heartbeat, by connection.
-func (h *heartbeats) look() (due [][]*client) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	for conn, watched := range h.conns {
-		var quiet, overdue bool
-		for c := range watched.clients {
-			beats := c.quietBeats.Add(1)
-			quiet = quiet || beats%heartbeatBeats == 0
-			overdue = overdue || c.stream && beats >= c.mostQuietBeats
-		}
-		if watched.restingBeats--; quiet && watched.restingBeats <= 0 {
-			watched.restingBeats = heartbeatBeats
-			watched.cancelIfLeft(conn)
-		}
-		if overdue {
-			due = append(due, watched.quietStreams())
-		}
-	}
-	return due
-}
-
-// quietStreams has those that are over halfway to a heartbeat. They take it early, and so fall into step.
-func (w *watchedConn) quietStreams() []*client {
-	streams := make([]*client, 0, len(w.clients))
-	for c := range w.clients {
-		if c.stream && 2*c.quietBeats.Load() > c.mostQuietBeats {
-			streams = append(streams, c)
-		}
-	}
-	return streams
-}
-
-// cancelIfLeft is for a connection on which some client is sent no output. net/http stops
-// watching a connection at any byte past the request, such as a stray line break.
-func (w *watchedConn) cancelIfLeft(conn net.Conn) {
-	if socket.PeerLeft(conn) {
-		for c := range w.clients {
-			c.cancel()
-		}
+// cancelIfLeft looks at a client that is sent no output. net/http stops watching a connection of HTTP/1
+// at any byte past the request, such as a stray line break. It always reads one of HTTP/2.
+func (c *client) cancelIfLeft(conn net.Conn) {
+	if c.request.ProtoMajor == 1 && socket.PeerLeft(conn) {
+		c.cancel()
 	}
 }

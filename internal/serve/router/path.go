@@ -2,6 +2,7 @@ package router
 
 import (
 	"math"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"sync/atomic"
@@ -46,32 +47,28 @@ func (p *ownPath) queueS(peer string) float64 {
 	return 0
 }
 
-// trips reads the round trips of some streams' sockets. A map's order makes the choice random.
+// trips reads the round trips of some streams' sockets, from a random place in the wheel on.
 func (h *heartbeats) trips() (trips []reach.ClientTrip) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for conn, watched := range h.conns {
-		c := watched.anyStream()
-		if c == nil {
-			continue
-		}
-		if smoothed, least, ok := socket.RoundTrip(conn); ok {
-			trips = append(trips, reach.ClientTrip{Peer: c.peer, Conn: c.request.RemoteAddr, SmoothedS: smoothed.Seconds(), LeastS: least.Seconds()})
-		}
-		if len(trips) == sampledStreams {
-			break
+	for _, slot := range rand.Perm(len(h.wheel)) {
+		watches := h.wheel[slot]
+		first := rand.IntN(max(len(watches), 1))
+		for i := range watches {
+			w := watches[(first+i)%len(watches)]
+			c := w.client
+			if c == nil || !c.stream {
+				continue
+			}
+			if smoothed, least, ok := socket.RoundTrip(w.conn); ok {
+				trips = append(trips, reach.ClientTrip{Peer: c.peer, Conn: c.request.RemoteAddr, SmoothedS: smoothed.Seconds(), LeastS: least.Seconds()})
+			}
+			if len(trips) == sampledStreams {
+				return trips
+			}
 		}
 	}
 	return trips
-}
-
-func (w *watchedConn) anyStream() *client {
-	for c := range w.clients {
-		if c.stream {
-			return c
-		}
-	}
-	return nil
 }
 
 // watchPath is due after each tick of the router's Reach. The caller holds mu.
