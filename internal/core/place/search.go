@@ -110,9 +110,9 @@ type Candidate struct {
 type source uint8
 
 const (
-	fromHome source = iota
+	fromPrices source = iota
+	fromHome
 	fromCanary
-	fromNewHome
 	fromIdle
 	fromSolo
 	fromOpening
@@ -127,9 +127,9 @@ const (
 
 // sources is the order in which a pool is searched. The last three are drawn from until they have no more.
 var sources = slices.Concat(
+	slices.Repeat([]source{fromPrices}, pricedProposals),
 	[]source{fromHome},
 	slices.Repeat([]source{fromCanary}, canaryProposals),
-	slices.Repeat([]source{fromNewHome}, 4),
 	slices.Repeat([]source{fromIdle}, awakeProposals+emptyProposals),
 	[]source{fromSolo, fromSolo, fromOpening, fromOpening},
 	slices.Repeat([]source{fromOwnLane}, 6),
@@ -162,6 +162,7 @@ type Search struct {
 	job     plan.Job
 	blur    float64
 	context context
+	quotes  quotes
 
 	// pool is being searched. first is the class's first, and began the one that the search began in.
 	pool, first, began *pool
@@ -185,6 +186,11 @@ type Search struct {
 	heard       bool
 	// counted is set once the request is in the placer's demand.
 	counted bool
+	// needTokens is the room that it looks for, or 0. doubtsRooms is set once it also asks instances that have said less.
+	needTokens  float64
+	doubtsRooms bool
+	// lastNoticed is the latest instance that it has drawn by a notice.
+	lastNoticed *instance
 }
 
 // Begin starts the search for a request.
@@ -193,6 +199,9 @@ func (p *Placer) Begin(nowS float64, request Request) *Search {
 	s := &Search{placer: p, request: request, first: p.poolNamed(request.Class.Pools[0]), refusal: fleet.RefusedDown}
 	s.expect = p.kinds.Predict(request.Class.Name, &request.Traits, request.PromptTokens)
 	_, likelyTokens, _ := s.expect.Profile.PromptTokens(request.PromptTokens)
+	if read := &request.Found.Read; read.Density > 0 && 2*read.Tokens > request.PromptTokens {
+		likelyTokens = int(read.Density * float32(request.PromptTokens))
+	}
 	s.job = plan.Job{PromptTokens: float32(likelyTokens), PrefillTokens: float32(likelyTokens), Answer: s.expect.Profile.Means}
 	s.job.Brisk = report.FlowFor(0, s.expect.Profile.Tier, request.Traits.Waits).Brisk()
 	s.blur = plan.Blur(p.random.Float64())
@@ -212,6 +221,7 @@ func (p *Placer) Begin(nowS float64, request Request) *Search {
 	}
 	s.findContext()
 	s.countOpening()
+	s.findNeed()
 	s.began, s.beganS = s.pool, nowS
 	if request.Recovery != nil && !request.Recovery.Unproven && p.Packs(nowS, s.pool.name) {
 		s.next = slices.Index(sources, fromOverflow)
@@ -252,7 +262,7 @@ func (s *Search) Next(nowS float64) (Candidate, bool) {
 		other := pools[s.guestIn]
 		s.guestIn++
 		if other != s.began.name {
-			s.enter(s.placer.poolNamed(other), fromHome, position{})
+			s.enter(s.placer.poolNamed(other), fromPrices, position{})
 			return s.Next(nowS)
 		}
 	}
@@ -302,9 +312,9 @@ func (s *Search) drawBefore(nowS float64, end source) (Candidate, bool) {
 
 // offer makes a candidate of what a source has drawn.
 func (s *Search) offer(nowS float64, chosen *instance, from source) Candidate {
-	candidate := s.candidate(nowS, chosen, from >= fromOverflow || from == fromIdle || from == fromCanary)
+	candidate := s.candidate(nowS, chosen, from >= fromOverflow || from == fromPrices || from == fromIdle || from == fromCanary)
 	candidate.Solo = from == fromSolo || from == fromIdle
-	candidate.Home, candidate.Grouped = from == fromHome, from == fromOpening
+	candidate.Home, candidate.Grouped = from == fromHome || from == fromPrices && chosen == s.context.home, from == fromOpening
 	candidate.LastResort = from >= fromLastResort
 	candidate.Avoided = from == fromAvoided
 	candidate.Keep, candidate.Overloaded = s.context.keep, nowS < s.pool.overloadedUntilS
@@ -312,6 +322,7 @@ func (s *Search) offer(nowS float64, chosen *instance, from source) Candidate {
 		candidate.Overloaded = nowS < s.pool.overloadedUntilS-overloadedS+noGuestsS
 	}
 	s.foreseeDecline(nowS, chosen, &candidate)
+	s.takeRoom(nowS, chosen)
 	return candidate
 }
 
@@ -321,6 +332,7 @@ func (s *Search) enter(other *pool, from source, overflowed position) {
 	s.next = slices.Index(sources, from)
 	s.retryable = 0
 	s.overflowed, s.last = overflowed, lastResorts{}
+	s.findNeed()
 }
 
 // sparesWake reports whether a flexible request has come to its first pool's draining or empty instances in a cut. A burst would
@@ -339,12 +351,18 @@ func (s *Search) candidate(nowS float64, chosen *instance, overflow bool) Candid
 	return Candidate{
 		Slot: chosen.slot, Member: chosen.member, Index: chosen.index, Overflow: overflow, Expect: s.expect, HasWorkers: s.pool.hasWorkersFor(chosen.spec),
 		InheritShare: s.pool.inheritShare(chosen.spec, &s.request), InheritRank: chosen.rank, Braced: nowS < s.pool.bracedUntilS,
-		Passage: s.passageTo(chosen), askedS: nowS,
+		Passage: s.describePassage(chosen, s.passageTo(chosen)), askedS: nowS,
 	}
 }
 
 func (s *Search) draw(nowS float64, from source) *instance {
 	p := s.placer
+	switch priced := s.priced(nowS); {
+	case from < fromOverflow && priced != (from == fromPrices): // a request goes by price or by its lane
+		return nil
+	case from == fromPrices:
+		return s.cheapest(nowS)
+	}
 	l := p.lanesOf(nowS, s.pool)
 	role, other, solo := l.choose(&s.job, s.blur)
 	switch from {
@@ -352,8 +370,6 @@ func (s *Search) draw(nowS float64, from source) *instance {
 		return s.home(nowS, l, role)
 	case fromCanary:
 		return s.ofCanary(nowS, l)
-	case fromNewHome:
-		return s.newHome(nowS, l)
 	case fromIdle:
 		return s.closedFor(nowS, l)
 	case fromSolo:
@@ -362,10 +378,21 @@ func (s *Search) draw(nowS float64, from source) *instance {
 		}
 		return s.takeSolo(nowS, &l.byRole[plan.Solo])
 	case fromOpening:
+		if s.context.openingShare == 0 { // no instance is known to have read it
+			if noticed := s.noticed(nowS, role); noticed != nil {
+				return noticed
+			}
+		}
 		return s.fromGroup(nowS, l.byRole[role])
 	case fromOwnLane:
+		if noticed := s.noticed(nowS, role); noticed != nil {
+			return noticed
+		}
 		return s.fromLane(nowS, l, role)
 	case fromOtherLane:
+		if noticed := s.noticed(nowS, other); noticed != nil {
+			return noticed
+		}
 		return s.betterOfTwo(nowS, l.byRole[other])
 	case fromOverflow:
 		return s.overflow(nowS)
@@ -447,7 +474,7 @@ func (s *Search) usable(nowS float64, i *instance) bool {
 	if s.guestIn > 0 && s.pool != s.first && s.placer.load(nowS, i) > guestLoad || s.yields(nowS, i) && s.placer.load(nowS, i) > waitingLoad {
 		return false
 	}
-	if s.waitsForPower(nowS, i) {
+	if s.waitsForPower(nowS, i) || s.lacksRoom(nowS, i) {
 		return false
 	}
 	suspect := s.request.Suspect != "" && i.member.Name == s.request.Suspect ||
@@ -527,6 +554,7 @@ func (s *Search) Heard(nowS float64, candidate Candidate, refusal fleet.Refusal,
 	if candidate.Avoided && refusal == fleet.Admitted {
 		asked.gate.avoidUntilS = 0
 	}
+	s.hearOfLoss(&candidate, refusal)
 	switch {
 	case candidate.Home && s.awaitsHome(refusal):
 		s.context.waits, s.refusal = true, fleet.RefusedPrefill

@@ -13,7 +13,7 @@ const (
 	slackPauseS, slackShare = 0.15, 0.35
 	// It waits for the instance that caches it for only homeShare of that time, so that it can still be read afresh elsewhere.
 	// A short context earns too little for that. It may wait for all that its cached part earns, up to shortHomeShare of the fixed time.
-	homeShare, shortHomeShare = 0.23, 0.5
+	homeShare, shortHomeShare = 0.35, 0.5
 	// While a gate says that room is about to come, a request asks again each awaitedPauseS, for at most awaitedShare of its first token's time.
 	awaitedPauseS, awaitedShare = 0.08, 0.8
 )
@@ -36,6 +36,14 @@ func (s *Search) spareS() float64 {
 	// An empty instance needs emptyS, and readingShare of the time that the prompt's length earns.
 	const emptyS, readingShare = 0.15, 0.7
 	return s.nextTokenLeftS() - emptyS - readingShare*s.earnedS(s.job.PromptTokens)
+}
+
+// comesTooLate reports whether busy routers have kept a new request so long that not even an empty instance would serve it on time.
+// All of its client's wait counts here, though gates are told of only a part.
+func (s *Search) comesTooLate() bool {
+	j := s.job
+	turnedAway := j.WaitedS > 0 && !j.Accepted() && !j.ClaimsEarlierTry() && !j.IsGuest()
+	return turnedAway && s.spareS() < j.UnreadS
 }
 
 // patient reports whether a new request has the time to search again shortly. A long prompt needs an
