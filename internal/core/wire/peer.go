@@ -88,6 +88,8 @@ type Verdict struct {
 	Extent Extent `cbor:",omitzero"`
 	// More is set if a Join that names no gate has left some unasked.
 	More bool `cbor:",omitempty"`
+	// LacksText says that the peer does not have what was left out of the body. It has not considered the request.
+	LacksText bool `cbor:",omitempty"`
 }
 
 // Terms are what the request needs of the instance that runs it.

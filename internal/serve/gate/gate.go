@@ -96,6 +96,7 @@ type Gate struct {
 	answers   *answers
 	memory    memory
 	contexts  contexts
+	texts     *texts
 	leases    leases
 	unfetched unfetched
 	sweepers  sweepers
@@ -121,6 +122,7 @@ type Gate struct {
 // New returns a gate that has asked each engine once what it serves and how busy it is. None takes work until Serve has tested it.
 func New(ctx context.Context, options Options) (*Gate, error) {
 	g := &Gate{Options: options, memory: newMemory(cmp.Or(options.MemoryBytes, budget.MemoryBytes()))}
+	g.texts = newTexts(cmp.Or(options.MemoryBytes, budget.MemoryBytes()))
 	g.answers = newAnswers(options.Clock.NowS(), g.memory.owed)
 	g.classes.Store(&options.Classes)
 	for index, engine := range options.Machine.Engines {
@@ -310,6 +312,10 @@ func (g *Gate) handle(stream *gatelink.Stream) {
 		_ = stream.Send(g.contexts.find(g.Clock.NowS(), message)) // the router goes on without it
 	case *prefix.Entry:
 		g.contexts.add(g.Clock.NowS(), message)
+	case *gatelink.KeepText:
+		g.texts.keep(g.Clock.NowS(), message, stream.ReadText)
+	case *gatelink.RecallText:
+		g.serveRecall(stream, message)
 	case *gatelink.Lease:
 		g.serveLease(stream, message)
 	case *gatelink.Watch:
@@ -331,6 +337,7 @@ func (g *Gate) tick() {
 	nowS := g.Clock.NowS()
 	g.answers.followTable(nowS, g.feed.View().Held.KeysMayStand(nowS))
 	g.answers.expire(nowS)
+	g.texts.expire(nowS)
 }
 
 func (g *Gate) drain(ctx context.Context) {

@@ -13,7 +13,8 @@
 //	KeptAnswer → Kept
 //	Copy       → KeptAnswer
 //
-// Either end may also send notes, which belong to no stream. peer.go has the messages between sites, and prefill.go those of separate prefill.
+// Either end may also send notes, which belong to no stream. peer.go has the messages between sites, kepttext.go those of
+// the text that is kept for peers, and prefill.go those of separate prefill.
 package gatelink
 
 import (
@@ -39,7 +40,7 @@ var messages = []reflect.Type{
 	reflect.TypeFor[*Collect](), reflect.TypeFor[*KeptAnswer](), reflect.TypeFor[*Kept](), reflect.TypeFor[*Watch](),
 	reflect.TypeFor[*Forward](), reflect.TypeFor[*wire.Verdict](), reflect.TypeFor[*PeerPing](), reflect.TypeFor[*deltaEvents](),
 	reflect.TypeFor[*Copy](), reflect.TypeFor[*Prefill](), reflect.TypeFor[*Prefilled](), reflect.TypeFor[*Fetched](), reflect.TypeFor[*Release](),
-	reflect.TypeFor[*unused](),
+	reflect.TypeFor[*unused](), reflect.TypeFor[*KeepText](), reflect.TypeFor[*RecallText](),
 }
 
 // unused holds the place of a kind that only earlier releases send.

@@ -45,11 +45,17 @@ type Forward struct {
 	TextBytes int `cbor:",omitempty"`
 	// PackedBytes is the size in which the Body travels, if it is compressed.
 	PackedBytes int `cbor:",omitempty"`
+	// KeepUnder, if not 0, asks the receiver to keep the Body's long parts. It is the same for all turns of a conversation.
+	KeepUnder uint64 `cbor:",omitempty"`
+	// Omitted are the parts that do not travel, since the receiver should have kept them.
+	Omitted []Omission `cbor:",omitempty"`
 }
 
 // PeerPing measures a link between sites. In the reply, Ready says that the router takes forwarded requests.
 type PeerPing struct {
 	Ready bool `cbor:",omitempty"`
+	// KeepsText says that it understands a Forward's omissions. A router of 0.7.0 does not.
+	KeepsText bool `cbor:",omitempty"`
 	// WantsCensus asks for a Census in the reply.
 	WantsCensus bool        `cbor:",omitempty"`
 	Census      wire.Census `cbor:",omitempty"`
@@ -59,6 +65,7 @@ type PeerPing struct {
 func (s *Stream) Forward(forward Forward) error {
 	body, text := forward.Commit.Body, forward.Commit.Text
 	forward.Commit.BodyBytes, forward.Commit.Text, forward.TextBytes = len(body), nil, len(text)
+	body = without(body, forward.Omitted)
 	if packed := pack(body); packed != nil {
 		body, forward.PackedBytes = packed, len(packed)
 	}
@@ -94,19 +101,22 @@ func (s *Stream) ReceiveFromPeer() (Message, error) {
 	return message, nil
 }
 
-// ReadRest reads a Forward's body and text into its Commit.
+// ReadRest reads a Forward's body and text into its Commit. The body still lacks what was omitted.
 func (s *Stream) ReadRest(forward *Forward) error {
 	commit := &forward.Commit
-	if uint(forward.PackedBytes) > uint(commit.BodyBytes) {
-		return fmt.Errorf("%w: a body of %d bytes is compressed to %d", errMalformed, commit.BodyBytes, forward.PackedBytes)
+	sentBytes, err := forward.sentBytes()
+	if err != nil {
+		return err
 	}
-	var err error
-	commit.Body, err = s.readBytes(cmp.Or(forward.PackedBytes, commit.BodyBytes))
+	if uint(forward.PackedBytes) > uint(sentBytes) {
+		return fmt.Errorf("%w: a body of %d bytes is compressed to %d", errMalformed, sentBytes, forward.PackedBytes)
+	}
+	commit.Body, err = s.readBytes(cmp.Or(forward.PackedBytes, sentBytes))
 	if err == nil {
 		commit.Text, err = s.readBytes(forward.TextBytes)
 	}
 	if err == nil && forward.PackedBytes > 0 {
-		commit.Body, err = unpack(commit.Body, commit.BodyBytes)
+		commit.Body, err = unpack(commit.Body, sentBytes)
 	}
 	return err
 }

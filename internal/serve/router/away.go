@@ -32,29 +32,23 @@ func (a *away) close() {
 
 // forward sends the request to the peer that was chosen, and waits for its verdict.
 func (c *call) forward(a *action.Forward) event.Event {
-	rt, site, need := c.rt, a.Site, a.Need
+	rt, site := c.rt, a.Site
 	rt.decide(func(float64) { c.away.link = rt.takeLink(site) })
 	ctx, cancel := rt.Strain.WithTimeout(c.ctx, a.WaitS)
 	defer cancel()
-	if link := c.away.link; link != nil {
-		c.away.stream, _ = link.Open(ctx, link.router) // the link's pings report why it has failed
+	if !c.openAway(ctx, a) { // nothing has left
+		return event.Forwarded{Verdict: wire.Verdict{Refusal: fleet.RefusedDown}}
 	}
-	stream, verdict := c.away.stream, wire.Verdict{Refusal: fleet.RefusedDown}
-	if stream == nil { // nothing has left
-		return event.Forwarded{Verdict: verdict}
-	}
-	if !c.request.Stream { // the answer comes in one piece, which should not wait a round trip for each window
-		stream.Widen()
-	}
-	// A long prompt may wait long for its verdict. From a silent link it must still come home before shorter answers fill the room.
-	stream.SetPatience(func(silentS float64) float64 { return need.PeerSilenceS(rt.Clock.NowS()-silentS, 0) })
-	keep := context.AfterFunc(ctx, stream.Close)
-	err := stream.Forward(c.forwardMessage(a))
-	if err == nil {
-		err = stream.Expect(&verdict)
-	}
-	if !keep() {
-		err = context.Cause(ctx)
+	message, sentS := c.forwardMessage(a), rt.Clock.NowS()
+	c.offerText(&message, a)
+	verdict, err := c.away.exchange(ctx, message)
+	if err == nil && verdict.LacksText && len(message.Omitted) > 0 {
+		c.away.stream.Close()
+		lostS := rt.Clock.NowS() - sentS
+		message.Omitted, message.WaitedS, message.FirstLeftS = nil, message.WaitedS+lostS, message.FirstLeftS-lostS
+		if message.DecideS -= lostS; message.DecideS > 0 && c.openAway(ctx, a) {
+			verdict, err = c.away.exchange(ctx, message)
+		}
 	}
 	count := func(outcome string) {
 		if a.Forward.Join == nil {
@@ -77,6 +71,36 @@ func (c *call) forward(a *action.Forward) event.Event {
 		verdict.Refusal = fleet.RefusedBusy
 	}
 	return event.Forwarded{Verdict: verdict}
+}
+
+// openAway opens a stream on the request's link, if it has one.
+func (c *call) openAway(ctx context.Context, a *action.Forward) (opened bool) {
+	if link := c.away.link; link != nil {
+		c.away.stream, _ = link.Open(ctx, link.router) // the link's pings report why it has failed
+	}
+	stream, need := c.away.stream, a.Need
+	if stream == nil {
+		return false
+	}
+	if !c.request.Stream { // the answer comes in one piece, which should not wait a round trip for each window
+		stream.Widen()
+	}
+	// A long prompt may wait long for its verdict. From a silent link it must still come home before shorter answers fill the room.
+	stream.SetPatience(func(silentS float64) float64 { return need.PeerSilenceS(c.rt.Clock.NowS()-silentS, 0) })
+	return true
+}
+
+func (a *away) exchange(ctx context.Context, message gatelink.Forward) (wire.Verdict, error) {
+	verdict := wire.Verdict{Refusal: fleet.RefusedDown}
+	keep := context.AfterFunc(ctx, a.stream.Close)
+	err := a.stream.Forward(message)
+	if err == nil {
+		err = a.stream.Expect(&verdict)
+	}
+	if !keep() {
+		err = context.Cause(ctx)
+	}
+	return verdict, err
 }
 
 // forwardMessage leaves out the API key's name, and the hashes of the prompt, which the peer makes again from the body.

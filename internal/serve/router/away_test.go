@@ -40,6 +40,8 @@ type member struct {
 	entry  config.Peer
 	config atomic.Pointer[config.Config]
 	guests []*trackingListener
+	// crossedBytes is what its routers have read from peers, on fake time.
+	crossedBytes atomic.Int64
 	// routersAt are the proxies in front of guests.
 	routersAt atomic.Pointer[[]string]
 }
@@ -76,6 +78,9 @@ func (p *pair) newMember(t *testing.T, name string, l layout) *member {
 		go p.between.ProxyFor(s.ctx, proxy, "peer", name, guests.Addr().String())
 		m.guests, addresses = append(m.guests, guests), append(addresses, proxy.Addr().String())
 		options.Config, options.Guests = m.config.Load, guests
+		if sockettest.Of(t) != nil {
+			options.Guests = countingListener{guests, &m.crossedBytes}
+		}
 	}
 	m.site = buildSite(t, l)
 	for _, f := range m.routers {

@@ -74,7 +74,7 @@ func (rt *Router) servePeer(site string, stream *gatelink.Stream) {
 }
 
 func (rt *Router) pong(site string, message gatelink.Message) *gatelink.PeerPing {
-	reply := &gatelink.PeerPing{Ready: rt.Ready() == nil}
+	reply := &gatelink.PeerPing{Ready: rt.Ready() == nil, KeepsText: true}
 	if ping, ok := message.(*gatelink.PeerPing); ok && ping.WantsCensus {
 		rt.decide(func(float64) { reply.Census = rt.core.Peers.Census(site) })
 	}
@@ -90,6 +90,8 @@ type guest struct {
 	admitted bool
 	// joins is set if it only asks for the rest of a run.
 	joins bool
+	// keepText, if set, is due once it has been admitted.
+	keepText func()
 }
 
 // read takes the rest of a forward, if there is room for it. What the body itself gives is not taken on the peer's word.
@@ -104,6 +106,9 @@ func (g *guest) read(f *gatelink.Forward) wire.Verdict {
 		g.id, g.mark, g.request = requestID(commit.RequestID), []byte(commit.Mark), new(chat.Request)
 		return wire.Verdict{}
 	}
+	if !g.restoreText(f) {
+		return wire.Verdict{Refusal: fleet.RefusedBusy, LacksText: true}
+	}
 	if !g.charge.request.Try(g.charge.parsingBytes(commit.Body, false)) {
 		return full
 	}
@@ -113,6 +118,9 @@ func (g *guest) read(f *gatelink.Forward) wire.Verdict {
 	var err *chat.Error
 	if g.request, err = commit.Endpoint.ParseAgain(commit.Body, nil); err != nil {
 		return wire.Verdict{Refusal: fleet.RefusedModel, Reason: "this site does not accept the request's body"}
+	}
+	if owner := g.textOwner(f); f.KeepUnder != 0 {
+		g.keepText = func() { g.rt.keepText(f, owner, g.request) }
 	}
 	g.charge.fixedBytes += cap(g.request.Body)
 	g.charge.keepText(0)
@@ -177,10 +185,13 @@ func (g *guest) serve(f *gatelink.Forward) {
 
 func (g *guest) tell(verdict wire.Verdict) {
 	g.admitted = verdict.Refusal == fleet.Admitted
-	if !g.joins {
+	if !g.joins && !verdict.LacksText {
 		g.rt.metrics.guests.WithLabelValues(g.site, verdict.Refusal.String()).Inc()
 	}
 	_ = g.stream.Send(&verdict) // a dead stream ends the request
+	if g.admitted && g.keepText != nil {
+		go g.keepText()
+	}
 }
 
 // sendWholeAnswer lets the first site keep the answer of a caller's key.

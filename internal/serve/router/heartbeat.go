@@ -17,7 +17,7 @@ const (
 	beatS          = 0.1
 	heartbeatBeats = 5
 	// A stream with no idempotency key cannot go on at another router, so its client need not notice a silence as soon.
-	unkeyedBeats = 9
+	unkeyedBeats = 8
 	// A heartbeat sends the status, which an engine may yet make a 400, as after fetching an image. So the
 	// first waits for the engine's first event, or for statusBeats, which is less than proxies wait.
 	statusBeats = 200

@@ -21,8 +21,8 @@ type metrics struct {
 	late                                                   *prometheus.CounterVec
 	gateQueueS, clientQueueS                               prometheus.Gauge
 
-	forwards, movedFromPeers, guests *prometheus.CounterVec
-	peerLinks, peerTripS             *prometheus.GaugeVec
+	forwards, movedFromPeers, guests, keptTextBytes *prometheus.CounterVec
+	peerLinks, peerTripS                            *prometheus.GaugeVec
 }
 
 func (m *metrics) addPeerMetrics(with promauto.Factory) {
@@ -34,6 +34,7 @@ func (m *metrics) addPeerMetrics(with promauto.Factory) {
 	}
 	m.forwards = counter("forwards_total", "Requests sent to another site: taken, declined or unanswered.", "peer", "outcome")
 	m.movedFromPeers = counter("moved_from_peer_total", "Answers that another site took, and did not finish.", "peer")
+	m.keptTextBytes = counter("kept_text_bytes_total", "Bytes that another site left out of its prompts: found here, or missing.", "peer", "outcome")
 	m.guests = counter("guests_total", "Requests from another site: admitted, or else why they were declined.", "peer", "verdict")
 	m.peerLinks = gauge("peer_links", "Links to another site's routers that can take a request now.")
 	m.peerTripS = gauge("peer_round_trip_seconds", "The round trip of the last ping that another site answered.")

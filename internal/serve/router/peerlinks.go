@@ -58,6 +58,8 @@ type peerLink struct {
 	answers atomic.Int64
 	// expiry is that of the certificate which its router last showed, or nil.
 	expiry atomic.Pointer[time.Time]
+	// keepsText is what its router last said of that.
+	keepsText atomic.Bool
 	// padding is replaced at each handshake. Only the goroutine that pings uses its contents.
 	padding atomic.Pointer[peers.Padding]
 	// censusDueS is when a ping next asks for a census. Only the goroutine that pings uses it.
@@ -209,6 +211,7 @@ func (rt *Router) pingPeer(ctx context.Context, site *peerSite, link *peerLink) 
 	ping := &gatelink.PeerPing{WantsCensus: sentS >= link.censusDueS}
 	stream, err := link.Call(pinging, link.router, ping, &reply)
 	tripS := rt.Clock.NowS() - sentS
+	link.keepsText.Store(reply.KeepsText)
 	rt.decide(func(float64) {
 		link.readyS, link.trouble = 0, nil
 		if err != nil {

@@ -1,11 +1,16 @@
 package router_test
 
 import (
+	"bufio"
 	"fmt"
+	"io"
 	"net/http"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
 // An HTTP/1.1 stream spools its socket, so each protocol is tried, and twice on one connection.
@@ -31,4 +36,41 @@ func TestStreamsAreWholeOverTLSAndKeepTheirConnection(t *testing.T) {
 			assert.Len(t, listener.conns, 1)
 		})
 	}
+}
+
+func TestEachQuietStreamOfAConnectionGetsHeartbeatsAndThenItsRest(t *testing.T) {
+	const streams = 8
+	s := newSite(t, layout{machines: 1, clockScale: 0.5})
+	client, listener := s.secure(true)
+	goOn := make(chan struct{})
+	s.setScript(func(r run, k int) step {
+		if k == 2 {
+			select {
+			case <-goOn:
+			case <-r.Context().Done():
+			}
+		}
+		return emit
+	})
+	var replies []*bufio.Reader
+	for range streams {
+		response, err := client.Do(s.request(ask{extra: map[string]any{"stream_interval": 2}})) // which may pause
+		require.NoError(t, err)
+		defer response.Body.Close()
+		replies = append(replies, bufio.NewReader(response.Body))
+	}
+	for _, reply := range replies {
+		for line := ""; line != chat.Heartbeat; {
+			var err error
+			line, err = reply.ReadString('\n')
+			require.NoError(t, err)
+		}
+	}
+	close(goOn)
+	for _, reply := range replies {
+		rest, err := io.ReadAll(reply)
+		require.NoError(t, err)
+		assert.Contains(t, string(rest), "data: [DONE]")
+	}
+	assert.Equal(t, 1, listener.accepted())
 }
