@@ -103,6 +103,7 @@ func (f *Forward) Restore(recall func(Omission) []byte) bool {
 		before := omitted.From - len(body)
 		body, sent = append(append(body, sent[:before]...), text...), sent[before:]
 	}
-	f.Commit.Body, f.Omitted = append(body, sent...), nil
+	body = append(body, sent...)
+	f.Commit.Body, f.Omitted = body, nil
 	return true
 }
