@@ -47,6 +47,9 @@ func (s *Search) beginPass(leastWaitS float64) Result {
 		placer = j.Site.Placer
 	}
 	s.pass = pass{candidates: placer.Begin(j.NowS, request), leastWaitS: leastWaitS, waitsForHome: request.WaitsForHome, pressed: j.Pressed()}
+	if s.cost.Declines > 0 && !s.committed { // it asks again for room that it knows to be scarce
+		s.pass.round = round{number: 1, width: retryWidth / 2, declined: true}
+	}
 	s.pass.proposal = wire.Proposal{Proposal: proposal, Adapter: j.Adapter, Reasoned: j.Progress.Reasoned}
 	if s.phase != seekingWorker { // nobody comes back to a worker's run
 		s.pass.proposal.Key, s.pass.proposal.Digest, s.pass.proposal.Run = j.Key, j.Digest, s.wants.GuestRun
@@ -93,7 +96,7 @@ func (s *Search) endPass() Result {
 	case refusal == fleet.RefusedDown && s.pass.timedOut && s.pass.leastWaitS == 0 && !soughtWorker:
 		return s.beginPass(s.job.Site.PatientWaitS())
 	case s.pass.roomKept && s.awaitsKeptRoom():
-		return s.stop(Result{Next: TryAgain, PauseS: awaitedPauseS})
+		return s.stop(Result{Next: TryAgain, PauseS: max(awaitedPauseS, awaitedPauseShare*s.job.FirstLeftS())})
 	case refusal == fleet.RefusedPrefill && s.awaitsSlack():
 		return s.stop(Result{Next: TryAgain, PauseS: slackPauseS})
 	case soughtWorker:

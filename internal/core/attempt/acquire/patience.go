@@ -16,6 +16,8 @@ const (
 	homeShare, shortHomeShare = 0.35, 0.5
 	// While a gate says that room is about to come, a request asks again each awaitedPauseS, for at most awaitedShare of its first token's time.
 	awaitedPauseS, awaitedShare = 0.08, 0.8
+	// A long prompt pauses for awaitedPauseShare of the time that it has left, if that is more. So the nearest to its deadline asks most often.
+	awaitedPauseShare = 0.025
 )
 
 // mayLinger reports whether the request has a first token's time to spend.

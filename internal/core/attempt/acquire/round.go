@@ -21,6 +21,8 @@ const (
 	firstMiss, firstWidth = 0.25, 3
 	// A round that follows a decline is twice as wide as the last, from laterWidth. At most mostOpen proposals are open.
 	laterWidth, mostOpen = 3, 12
+	// A new request that searches again begins with retryWidth, which covers the first of its last resorts.
+	retryWidth = 4
 	// Silence does not show that instances are full, and more messages could lengthen it. So a round that follows
 	// only silence has silentWidth, and lasts twice as long as the last.
 	silentWidth = 2
