@@ -183,6 +183,9 @@ func (r *Request) commit() {
 	if j.Standing() < job.Committed && r.ticket != nil {
 		r.ticket.Started()
 	}
+	if j.Standing() >= job.Committed {
+		r.Router.Queues.ChargeMove(j.NowS, grant.Run.Model.Pool, j.PromptTokens+j.Progress.Tokens)
+	}
 	j.Source = grant.Run
 	r.started()
 	r.search.Commit()

@@ -328,3 +328,26 @@ func TestWithNoControllerANewBatchWaitsOutACut(t *testing.T) {
 		assert.Equal(t, 100, s.started["a"])
 	}
 }
+
+func TestInACutWaitingWorkStandsAsideWhileAMovedAnswerIsReadAgain(t *testing.T) {
+	for _, cut := range []bool{true, false} {
+		s := newWaitingSite(&plan.Waiting{Paced: true, Share: 0.01, Cut: cut})
+		moved := s.send("chat", attempt.Spec{PromptTokens: 8000})
+		for range 200 {
+			s.send("batch", attempt.Spec{PromptTokens: 100, MayWaitS: 600})
+		}
+		startsIn := func(forS float64) int {
+			before := s.started["batch"]
+			s.run(forS)
+			return s.started["batch"] - before
+		}
+		require.Positive(t, startsIn(2))
+		moved.Failed(s.nowS, event.Failure{Cause: fleet.CauseEngineFailed}, event.Progress{})
+		for moved.State == pausing {
+			moved.Woke(s.nowS)
+		}
+		s.answer(moved)
+		assert.Equal(t, cut, startsIn(fleet.RecoveryGapS/2) == 0)
+		assert.Positive(t, startsIn(fleet.RecoveryGapS), "and no longer than the recovery gap")
+	}
+}

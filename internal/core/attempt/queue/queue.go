@@ -303,6 +303,17 @@ func (t *Ticket) fitsLike(other *Ticket) bool {
 		t.job.Choices <= other.job.Choices && t.size.PromptTokens <= likeFactor*other.size.PromptTokens && t.size.Cost() <= likeFactor*other.size.Cost()
 }
 
+// ChargeMove has a cut's waiting work stand aside for an answer whose context must be read again. The loss of a rack would otherwise
+// add all its contexts to the usual prompts, before any plan could react. No debt outlasts the recovery gap, by which those are read.
+func (s *Set) ChargeMove(nowS float64, pool fleet.Pool, contextTokens int) {
+	for _, q := range s.queues {
+		if held := s.site.Plan(); q.pool == pool && q.inCut(nowS, held) {
+			perS, _ := q.pace(nowS, held)
+			q.credit = max(q.credit-plan.Cost(float64(contextTokens), 0), min(q.credit, -perS*fleet.RecoveryGapS))
+		}
+	}
+}
+
 // NotePlan fixes the demand that a new plan's share applies to.
 func (s *Set) NotePlan() {
 	for _, q := range s.queues {
