@@ -73,7 +73,7 @@ func (r *Request) failed(failure event.Failure, progress event.Progress, forS fl
 	case j.Source.Site != "":
 		r.sender.LinkFailed()
 		r.moveFromPeer()
-	case failedBefore && !retry.LinkFailed(failure.Cause):
+	case failedBefore && failure.Cause != fleet.CauseLinkSilent: // a gate also closes the stream when another client joins the run
 		r.failedAgain()
 	default:
 		r.afterFailure(r.history.Failed(failure, tokens, r.onlyRunServes()))

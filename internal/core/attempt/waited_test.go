@@ -45,3 +45,14 @@ func TestAnUnprovenResumeKeepsTimeForABusyInstance(t *testing.T) {
 		}
 	}
 }
+
+func TestARepeatThatHasWaitedAtADeadRouterSpendsNoMoreTimeOnABetterPlace(t *testing.T) {
+	for waitedS, patient := range map[float64]bool{0.01: true, 2: false} {
+		s := newSite(3, 1)
+		r := s.begin(attempt.Spec{PromptTokens: 8000, Key: wire.Key{1}.WithPrivate(true), Repeated: true, WaitedS: waitedS})
+		for r.State == proposing && !r.Accepted() {
+			s.reply(r, fleet.RefusedPrefill)
+		}
+		assert.Equal(t, patient, r.State == pausing && !r.Accepted(), "after %g s", waitedS)
+	}
+}

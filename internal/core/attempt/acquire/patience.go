@@ -24,8 +24,10 @@ const (
 func (s *Search) mayLinger() bool { return s.wants.Purpose == job.FirstRun && !s.job.InGap() }
 
 // mayPause reports whether a new request can pause once more, and have waited for less than mostS in all.
+// Its client's wait at other routers counts, since a repeat's first token is due no later for its router's death.
 func (s *Search) mayPause(mostS float64) bool {
-	return s.mayLinger() && s.job.NowS-s.job.ProgressS+slackPauseS < mostS
+	j := s.job
+	return s.mayLinger() && j.WaitedS+j.NowS-j.ProgressS+slackPauseS < mostS
 }
 
 // earnedS is what so many prompt tokens add to the time for a first token.
