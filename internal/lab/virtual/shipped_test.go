@@ -189,24 +189,17 @@ func (b *shippedBudgets) playShipped(t *testing.T, name string, seed uint64) {
 }
 
 // playSlowSearch needs half of a unit, since a search in a smaller open set is short however full that is.
-// One run takes two minutes of CPU, so only the first seed is played, and the second's turn goes to the check of the bug's rate.
+// One run takes two minutes of CPU, so only the first seed is played.
 func playSlowSearch(t *testing.T, name string, seed uint64) {
-	playSeed := func(seed uint64) *score.Report {
-		report, err := virtual.Run(t.Context(), seeded(t, name, 0.5, seed), virtual.Options{SkipBacklog: true})
-		require.NoError(t, err)
-		return report
-	}
-	switch seed {
-	case 1:
-		assert.Empty(t, without(playSeed(seed).Violations, score.Late))
-	case 2:
-		knownbug.Sometimes(t, "FS1", knownbug.Rate{Missed: 8, Of: 8}, func(seed uint64) bool {
-			report := playSeed(seed)
-			return !report.Commands[0].Firm || report.Requests.Refused > 0 || report.Requests.Late > 0
-		})
-	default:
+	if seed > 1 {
 		t.Skip("it is too slow for more seeds")
 	}
+	report, err := virtual.Run(t.Context(), seeded(t, name, 0.5, seed), virtual.Options{SkipBacklog: true})
+	require.NoError(t, err)
+	assert.Empty(t, report.Violations, report.Summary())
+	assert.True(t, report.Commands[0].Firm, report.Summary())
+	assert.Zero(t, report.Requests.Refused)
+	assert.Less(t, report.Searches.During.RoundTrips, 1.3)
 }
 
 // slowRecoveries counts the answers that moved to another engine, and waited longer for it than a fault allows.
