@@ -76,7 +76,7 @@ type Proposal struct {
 	InheritShare, InheritRank float32
 	// Braced is set while another of the pool's engines may have hung.
 	Braced bool `cbor:",omitempty"`
-	// Peers sums what the pool's instances that have turned it away said of their own answers.
+	// Peers sums what the pool's instances that have lately declined its router's proposals said of their own answers.
 	Peers Overdue `cbor:",omitzero"`
 	// Workers is set if the router can have the prompt read by a prefill worker, and Prefill if this proposal is to one.
 	Workers, Prefill bool `cbor:",omitempty"`

@@ -8,7 +8,7 @@ import (
 
 // The first sign of longer answers is that they fail to end. An instance counts how many should have ended by now, of those
 // that began after the last one to end. With no change that is about one in each tier, give or take one.
-// One instance is full before its own count says much, so it adds those of the others that a request has asked.
+// One instance is full before its own count says much, so it adds those of the others that a router has lately asked.
 
 const (
 	// A count is a sign if it is overdueSpreads standard deviations over the usual.

@@ -49,6 +49,10 @@ func TestASearchTellsEachGateOfTheOthersOverdueAnswers(t *testing.T) {
 		}
 	}
 	assert.Greater(t, proposals, len(asked), "some were asked twice")
+
+	assert.Equal(t, admit.Overdue{Answers: 9, Usual: 3}, s.begin(attempt.Spec{PromptTokens: 100}).Proposal.Peers, "the next request tells of them too")
+	s.nowS++
+	assert.Zero(t, s.begin(attempt.Spec{PromptTokens: 100}).Proposal.Peers)
 }
 
 // The other gate is full only of requests that are about to find its engine dead.

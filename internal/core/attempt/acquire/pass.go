@@ -36,7 +36,6 @@ type pass struct {
 	// pressed is set if the pass went straight to the emptiest instances.
 	pressed       bool
 	downProposals int
-	overdue       overdueCounts
 }
 
 func (s *Search) beginPass(leastWaitS float64) Result {
@@ -131,7 +130,9 @@ func (s *Search) hear(a *ask, reply *wire.Reply) (passOver bool) {
 		site.Placer.Suspect(nowS, gate.Name)
 	}
 	site.Placer.SetRoom(nowS, prefix.Place{Gate: gate.Name, Index: a.candidate.Index}, reply.RoomTokens, reply.Notice)
-	s.pass.overdue.note(&a.candidate, reply.Overdue)
+	if reply.Refusal != fleet.Admitted { // an admission has no count
+		site.Overdue.Note(nowS, &a.candidate, reply.Overdue)
+	}
 	if reply.Stopped {
 		site.Placer.Brace(nowS, reply.Model.Pool)
 	}

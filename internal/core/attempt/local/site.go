@@ -44,7 +44,8 @@ type Site struct {
 	// Stopping makes the router refuse every request. Leaving, which comes first, makes it refuse those that would wait.
 	Stopping, Leaving bool
 	// Tally counts requests since the router's last report.
-	Tally report.Router
+	Tally   report.Router
+	Overdue OverdueCounts
 	// Random is the only source of chance in the router's decisions.
 	Random *rand.Rand
 
