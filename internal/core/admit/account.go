@@ -484,6 +484,8 @@ func (a *Account) Abandon(nowS float64, t *Ticket) {
 	a.observer.left(nowS, t)
 	if t.stage != reserved {
 		a.unforeseen.freedTokens += float64(t.kvTokens())
+	} else {
+		a.unforeseen.withdraw(t)
 	}
 	a.release(nowS, t)
 	a.add(t, -1)

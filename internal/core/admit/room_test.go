@@ -64,3 +64,12 @@ func TestACrowdedInstanceHasOneNoticeOutAtATime(t *testing.T) {
 	decline(closed, 5)
 	assert.False(t, gives(closed), "a closed instance is to empty")
 }
+
+func TestReservationsThatAreGivenUpDoNotEndTheRoomKeptForAnImage(t *testing.T) {
+	r, image := busyRig(t, plan.Open, 100), admit.Proposal{PromptTokens: 100, Media: true}
+	for range 10 {
+		require.Equal(t, fleet.Admitted, r.refusal(image))
+	}
+	require.Equal(t, fleet.Admitted, r.start(admit.Proposal{PromptTokens: 100}, 1), "an answer with little slack")
+	assert.Equal(t, fleet.RefusedPrefill, r.refusal(image))
+}

@@ -64,6 +64,13 @@ func (u *unforeseen) admit(nowS float64, t *Ticket) {
 	}
 }
 
+// withdraw is for a reservation that was never committed, as when its router had asked several gates. It must not make doubts seem common.
+func (u *unforeseen) withdraw(t *Ticket) {
+	if t.doubtful {
+		u.doubts = max(u.doubts-1, 0)
+	}
+}
+
 // surprises returns the work that the waiting prompts may need beyond their estimates, and the same for the candidate's.
 func (a *Account) surprises(candidate *Ticket) (ahead, own prefill) {
 	tokens := min(surpriseTokens, a.profile.ContextTokens)

@@ -273,7 +273,7 @@ func (s *chaosSearch) Next(float64) (place.Candidate, bool) {
 	return place.Candidate{
 		Slot: member.FirstSlot, Member: member, Home: s.chance("home"), LastResort: s.chance("last resort"), Avoided: s.chance("avoided"),
 		Overloaded: s.seldom("overloaded"), HasWorkers: s.chance("workers"), Braced: s.chance("braced"), InheritShare: 0.01,
-		DeclineShare: usual[float32](s.chaos, "declines", 0, 0, 0.4, 0.9),
+		EndsRound: s.seldom("empty"), DeclineShare: usual[float32](s.chaos, "declines", 0, 0, 0.4, 0.9),
 	}, true
 }
 

@@ -86,6 +86,16 @@ func TestASearchOnASlowNetworkAsksBusyInstancesUntilItWouldBeLate(t *testing.T) 
 	assert.InDelta(t, 0.6-2*roundTripS, reachesEmptyS(0.6), 1.1*roundTripS)
 }
 
+func TestARoundHasOneEmptyInstanceUntilItsRequestWouldBeLate(t *testing.T) {
+	search := inACut(1).Begin(nowS, Request{Class: large, SpareS: 0.5})
+	for candidate := (Candidate{}); !candidate.EndsRound; search.Heard(nowS, candidate, fleet.RefusedMemory, 100) {
+		candidate, _ = search.Next(nowS)
+		require.Equal(t, candidate.Slot%10 != 0, candidate.EndsRound)
+	}
+	late, _ := search.Next(nowS + 0.6)
+	assert.False(t, late.EndsRound)
+}
+
 func TestARackIsALastResortOnceTwoOfItsGatesHaveFailed(t *testing.T) {
 	asksRack := func(placer *Placer) (early, last bool) {
 		proposals, _ := exhaust(placer, moved, fleet.RefusedPrefill)

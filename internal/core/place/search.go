@@ -89,6 +89,9 @@ type Candidate struct {
 	LastResort bool
 	// Avoided says that its gate failed a moment ago.
 	Avoided bool
+	// EndsRound says that no other should be asked with it. It seems empty, so it is likely to accept. Spare reservations on the empty
+	// instances that come next would turn other requests away from those, and have them wake still more.
+	EndsRound bool
 	// Overloaded says that requests for its pool have just been refused altogether.
 	Overloaded bool
 	// HasWorkers says that prefill workers serve the instance's model and revision.
@@ -320,6 +323,7 @@ func (s *Search) offer(nowS float64, chosen *instance, from source) Candidate {
 	candidate.Home, candidate.Grouped = from == fromHome || from == fromPrices && chosen == s.context.home, from == fromOpening
 	candidate.LastResort = from >= fromLastResort
 	candidate.Avoided = from == fromAvoided
+	candidate.EndsRound = from == fromOverflow && s.overflowed.cost >= empty && s.hurriedS == 0
 	candidate.Keep, candidate.Overloaded = s.context.keep, nowS < s.pool.overloadedUntilS
 	if s.request.Guest {
 		candidate.Overloaded = nowS < s.pool.overloadedUntilS-overloadedS+noGuestsS

@@ -116,6 +116,9 @@ func (s *Search) nextRound() Result {
 			return s.noRoom(fleet.RefusedBatch)
 		}
 		a := s.propose(candidate, dueS)
+		if candidate.EndsRound {
+			mostWidth = 1
+		}
 		if s.asksAlone(&candidate) {
 			a.dueS, mostWidth = math.Inf(1), 1
 		} else if j.Site.Senses.Linked(a.gate()) { // a reply that needs a new link is unlikely to come within the round
