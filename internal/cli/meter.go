@@ -17,6 +17,7 @@ func newMeter() *cobra.Command {
 	var config meter.Config
 	var overheads physics.Overheads
 	var feeds []string
+	var wakeFactor float64
 	tier := physics.TierChoice{CacheTier: physics.SharedTier}
 	cmd := &cobra.Command{
 		Use:     "meter",
@@ -28,13 +29,14 @@ func newMeter() *cobra.Command {
 			`or {"other_load_kw":300}, and {} heals it. POST /power-off with {"machine":"NAME"} tells it of` + "\n" +
 			"a host that died without closing its sockets.\n\n" +
 			`POST /switches/NAME with {"on":false} shuts a machine down, and {"on":true} wakes it. "wake_at_s", in` + "\n" +
-			"Unix seconds times the clock scale, has it wake by itself. GET reads the switch. No call needs a credential.",
+			"Unix seconds times the clock scale, has it wake by itself. GET reads the switch.\n" +
+			"/redfish/v1/Systems/NAME is the same switch, for a power hook. No call needs a credential.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if err := cmp.Or(overheads.Validate(), tier.Check(true)); err != nil {
+			if err := cmp.Or(overheads.Validate(), tier.Check(true), flagWithin("wake-factor", wakeFactor, 0.01, 10)); err != nil {
 				return err
 			}
-			config.Site, config.Rest, config.Tier = overheads.Site(), overheads.Rest(), tier.Tier()
+			config.Site, config.Rest, config.Tier = overheads.Site(), overheads.Rest().WakingIn(wakeFactor), tier.Tier()
 			for _, text := range feeds {
 				feed, err := meter.ParseFeed(text)
 				if err != nil {
@@ -59,6 +61,7 @@ func newMeter() *cobra.Command {
 	cmd.Flags().Float64Var(&overheads.HostFactor, "host-factor", 1, "multiplies the hosts' power")
 	cmd.Flags().Float64Var(&overheads.CoolingFactor, "cooling-factor", 1, "multiplies cooling's share of power")
 	overheads.StuckShare = cmd.Flags().Float64("stuck-share", overheads.Rest().StuckShare, "the share of machines' wakes that never end")
+	cmd.Flags().Float64Var(&wakeFactor, "wake-factor", 1, "multiplies the times in which machines boot and load")
 	cmd.Flags().Float64Var(&tier.TierLinkMs, "tier-link-ms", 0, "a large token's time between two machines of a shared cache tier (default 0.01)")
 	cmd.Flags().BoolVar(&tier.TierDuplex, "tier-duplex", false, "let a machine send one load of that tier while it receives another")
 	cmd.Flags().StringArrayVar(&feeds, "feed", nil, "NAME=MACHINE,MACHINE...: also meter those, without cooling, at /feeds/NAME/power")

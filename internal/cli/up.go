@@ -76,6 +76,7 @@ commands and credentials, and with its old size unless flags give another.`,
 	flags.Float64Var(&commitmentKW, "commitment-kw", 0, "the firm cut to keep on offer (default: all it can be if ready, and none if save)")
 	flags.StringVar(&betweenCuts, "between-cuts", string(fleet.Ready), "ready keeps power on so that cuts are fast and deep; save packs work")
 	flags.StringVar(&restMachines, "rest-machines", "", "in_cuts or always: switch emptied machines off, through a power hook (default: never)")
+	flags.Float64Var(&options.WakeFactor, "wake-factor", 0, "multiplies the ten minutes that a machine takes to wake (default 1)")
 	flags.Float64Var(&flexAheadShare, "flex-ahead-share", 0, "the most of the flexible requests, from 0 to 1, to move for the commitment")
 	flags.StringVar(&placement, "placement", string(config.Default().Placement), "prepared or spread")
 	flags.BoolVar(&options.Enrol, "enrol", false, "have gates and routers enrol with the join tokens in DIR/gate.token and DIR/router.token")

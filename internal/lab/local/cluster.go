@@ -45,6 +45,8 @@ type Options struct {
 	Seed       uint64
 	Engines    scenario.Engines
 	Facility   physics.Overheads
+	// WakeFactor, unless 0, multiplies the time that machines take to wake. Drills leave it so.
+	WakeFactor float64
 	// Feeds label their machines' gates, and the meter serves each at meter.FeedURL.
 	Feeds []scenario.Feed
 	// Tenants names the API keys to make beside the cluster's own. They are new at each start.

@@ -204,6 +204,9 @@ func (l *layout) addMeter() {
 	l.Meter.flag("machines", l.options.Fleet.Machines)
 	l.Meter.flag("host-factor", cmp.Or(l.options.Facility.HostFactor, 1))
 	l.Meter.flag("cooling-factor", cmp.Or(l.options.Facility.CoolingFactor, 1))
+	if l.options.WakeFactor != 0 {
+		l.Meter.flag("wake-factor", l.options.WakeFactor)
+	}
 	if share := l.options.Facility.StuckShare; share != nil {
 		l.Meter.flag("stuck-share", *share)
 	}

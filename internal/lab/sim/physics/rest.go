@@ -33,3 +33,12 @@ func (o Overheads) Rest() Rest {
 		WakingShare: 0.25, WakingWindowS: 60, HostW: hostW, OffW: 20, WakingW: 50, StuckW: lowIdleW + hostW,
 	}
 }
+
+// WakingIn returns the physics of machines that boot and load in a multiple of the time. No scenario can ask for that.
+func (r Rest) WakingIn(factor float64) Rest {
+	r.BootS *= factor
+	for pool := range r.LoadS {
+		r.LoadS[pool] *= factor
+	}
+	return r
+}
