@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/ebbgate/ebbgate/internal/core/campus"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/prefix"
@@ -108,8 +109,8 @@ func TestLoneRequestsUseTheDirectoryOnlyIfLongOrAmongConversations(t *testing.T)
 	assert.Equal(t, [2]bool{false, false}, follows(20_000, true))
 }
 
-func TestALongContextReachesAHomeOutsideItsRoutersSubset(t *testing.T) {
-	placer, _ := site(1, 3*MaxGates, plan.Open)
+func TestATurnReachesAHomeOutsideItsRoutersWindow(t *testing.T) {
+	placer, _ := site(1, 3*campus.WindowGates, plan.Open)
 	for _, member := range placer.roster.Members {
 		member.Instances[0].Profile = profiles.Larkspur(fleet.Large)
 	}
@@ -125,7 +126,7 @@ func TestALongContextReachesAHomeOutsideItsRoutersSubset(t *testing.T) {
 		}
 	}
 	assert.Equal(t, 300, homes[60_000])
-	assert.InDelta(t, 100, homes[1000], 30)
+	assert.Equal(t, 300, homes[1000])
 }
 
 func TestAHomeIsNotCrowdedIfItsLaneIsAsFull(t *testing.T) {

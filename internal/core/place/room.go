@@ -27,7 +27,7 @@ type room struct {
 
 // SetRoom takes a gate's word on the room of one of its instances. notice says that no other router has been told.
 func (p *Placer) SetRoom(nowS float64, at prefix.Place, tokens plan.Rough, notice bool) {
-	i := p.instanceAt(at, false)
+	i := p.instanceAt(at)
 	if i == nil || !tokens.Known() {
 		return
 	}
