@@ -101,6 +101,19 @@ groups:
         annotations:
           summary: "{{ $value }} gates or routers report, but get no new plans."
 
+      - alert: EbbgatePowerHookSilent
+        expr: max(ebbgate_power_hook_silent) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The power hook does not answer, so no machine can be rested, or woken ahead of its time."
+
+      - alert: EbbgateMachinesStuck
+        expr: max(ebbgate_rest_machines{state="stuck"}) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} machines have not come back from a rest."
+
       - alert: EbbgateEnginesDown
         expr: sum by (pool) (ebbgate_instances{activity="down"}) / sum by (pool) (ebbgate_instances) > 0.05
         for: 5m
@@ -157,7 +170,8 @@ groups:
           summary: "The leader spends over half of each period on planning."
 
       - alert: EbbgateNodeUnreachable
-        expr: up{job=~"ebbgate.*"} == 0
+        # While machines rest, EbbgateNodesSilent watches the gates.
+        expr: up{job=~"ebbgate.*"} == 0 unless (up{job=~".*gates"} and on () sum(ebbgate_rest_machines{state!~"closing|clearing"}) > 0)
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -328,3 +328,29 @@ tests:
             exp_annotations: {summary: "The feed ups-a is 2kW over its limit."}
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "The site is 5kW over its limit."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'ebbgate_power_hook_silent', values: 0x9 1x9}
+      - {series: 'ebbgate_rest_machines{state="off"}', values: 4x19}
+      - {series: 'ebbgate_rest_machines{state="stuck"}', values: 0x9 2x9}
+      - {series: 'up{job="ebbgate-gates",instance="resting"}', values: 0x19}
+      - {series: 'up{job="ebbgate-routers",instance="dead"}', values: 0x19}
+    alert_rule_test:
+      - {alertname: EbbgatePowerHookSilent, eval_time: 9m}
+      - {alertname: EbbgateMachinesStuck, eval_time: 9m}
+      - alertname: EbbgatePowerHookSilent
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "The power hook does not answer, so no machine can be rested, or woken ahead of its time."}
+      - alertname: EbbgateMachinesStuck
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "2 machines have not come back from a rest."}
+      - alertname: EbbgateNodeUnreachable
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: ebbgate-routers, instance: dead}
+            exp_annotations: {summary: "Prometheus cannot reach dead."}

@@ -142,9 +142,9 @@ func TestRestingMachinesOutliveTheLeaderAndWakeWithEveryControllerDown(t *testin
 		gate.Kill()
 	}
 	if os.Getenv("ENROL") == "" {
-	require.Eventually(t, func() bool {
-		code, _ := callOnce(t, http.MethodPost, s.Routers[0].URL+"/v1/chat/completions", s.APIKey, chatBody("large", 2))
-		return code == http.StatusOK
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		code, reply := callOnce(t, http.MethodPost, s.Routers[0].URL+"/v1/chat/completions", s.APIKey, chatBody("large", 2))
+		assert.Equal(c, http.StatusOK, code, reply)
 	}, 2*patience, 4*poll, "a woken machine serves with no controller")
 	}
 

@@ -138,7 +138,7 @@ var (
 	restSavedDesc = describe("rest_saved_watts", "How much less than idle the meter shows resting machines to draw, before cooling.")
 	couldRestDesc = describe("rest_spare_machines", "Further machines that the reserve does not need.")
 	reserveDesc   = describe("rest_reserve_instances", "Instances that a pool must keep awake.", "pool")
-	hookDesc      = describe("power_hook_up", "1 while the power hook answers the leader. Absent if none is configured.")
+	hookDesc      = describe("power_hook_silent", "1 while the site has a power hook that does not answer the leader.")
 )
 
 func (r *rests) metrics(emit emitter) {
@@ -155,7 +155,5 @@ func (r *rests) metrics(emit emitter) {
 	for _, pool := range status.Reserves {
 		emit.gauge(reserveDesc, float64(pool.Reserve), string(pool.Pool))
 	}
-	if r.node.Current().PowerHook.Enabled() && !last.account.Leaderless {
-		emit.flag(hookDesc, status.HookHeard)
-	}
+	emit.flag(hookDesc, r.node.Current().PowerHook.Enabled() && !last.account.Leaderless && !status.HookHeard)
 }
