@@ -3,6 +3,7 @@ package planner
 import (
 	"cmp"
 
+	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
@@ -20,6 +21,12 @@ const (
 	chanceShare = 0.2
 	// A tier is taken to be shared once other machines have found sharedShare.
 	sharedShare = 0.5
+	// A tier is slow from when over slowShare of about the last watchedLoads are overdue, until under mendedShare are.
+	// That takes ten in a row. The record of times would take ten times as many, and the first of them would be late by then.
+	watchedLoads, slowShare, mendedShare = 8, 0.7, 0.3
+	// Few prompts can wait for a tier that takes over usefulShare of the time to read them, so nothing might ever correct such a record.
+	// It falls back to that share, with a time constant of retryS.
+	usefulShare, retryS = 0.5, 120.0
 )
 
 // tierRecord is what a pool's engines have got from a tier. A successor gets it, however old its memory is.
@@ -27,6 +34,27 @@ type tierRecord struct {
 	Near, Far fetchRecord
 	// Shared is plan.Plan's SharedTier. It is never unset: a tier that is lost may come back with all that it had.
 	Shared bool
+}
+
+// tierWatch notices within a few loads that the site's tier has slowed, and that it has mended.
+type tierWatch struct {
+	overdueShare float64
+	shared, slow bool
+}
+
+// learn goes by the loads over links, if there are any. The others can be quick though the links are not.
+func (w *tierWatch) learn(state *report.Instance, shared bool) {
+	w.shared = w.shared || shared
+	for _, fetched := range state.Fetched {
+		switch {
+		case fetched.Counted, fetched.Near == w.shared, fetched.Overdue && fetched.WantedTokens > 0:
+		case fetched.Overdue:
+			w.overdueShare += (1 - w.overdueShare) / watchedLoads
+		default:
+			w.overdueShare -= w.overdueShare / watchedLoads
+		}
+	}
+	w.slow = w.overdueShare > slowShare || w.slow && w.overdueShare > mendedShare
 }
 
 // fetchRecord has fading sums of report.Fetched.
@@ -40,6 +68,17 @@ func (t *tierRecord) learn(state *report.Instance) {
 		}
 		record.add(fetched)
 		t.Shared = t.Shared || t.Far.fetch().Share > sharedShare
+	}
+}
+
+// age lets time pass. While the tier is slow its times are kept useful at once, or a load that tries it would never be overdue.
+func (t *tierRecord) age(elapsedS float64, profile *model.Profile, slow bool) {
+	keep := numeric.Fade(elapsedS, retryS)
+	if slow {
+		keep = 0
+	}
+	for _, r := range []*fetchRecord{&t.Near, &t.Far} {
+		r.WaitS = max(keep*r.WaitS, min(r.WaitS, usefulShare*profile.PrefillS(r.TimedTokens)))
 	}
 }
 
@@ -57,7 +96,7 @@ func (r *fetchRecord) add(f *report.Fetched) {
 	if f.Counted {
 		r.WantedTokens = keep*r.WantedTokens + float64(f.WantedTokens)
 		r.FoundTokens = keep*r.FoundTokens + float64(min(f.FoundTokens, f.WantedTokens))
-	} else if f.WaitS >= 0 {
+	} else if f.WantedTokens > 0 && f.WaitS >= 0 {
 		r.TimedTokens, r.WaitS = keep*r.TimedTokens+float64(f.WantedTokens), keep*r.WaitS+float64(f.WaitS)
 	}
 }
