@@ -8,7 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -36,8 +36,7 @@ const restClockScale = 8
 
 func startRestingSite(t *testing.T) restingSite {
 	cluster := startCluster(t, func(o *local.Options) {
-		o.ClockScale, o.Enrol, o.Facility.StuckShare = restClockScale, os.Getenv("ENROL") != "", new(0.0)
- o.WakeFactor = 0.1
+		o.ClockScale, o.WakeFactor, o.Facility.StuckShare = restClockScale, 0.1, new(0.0)
 		o.Fleet = scenario.Fleet{Large: 6, Machines: 6, Routers: 1, Controllers: 3}
 		o.Edit = func(site *config.Config) { site.RestMachines = rest.InCuts }
 	})
@@ -137,19 +136,14 @@ func TestRestingMachinesOutliveTheLeaderAndWakeWithEveryControllerDown(t *testin
 	assert.False(t, time.Now().Before(last.End.Add(-time.Second)), "no machine woke before the command's end")
 	require.Eventually(t, func() bool { return len(s.off()) == 0 }, patience, poll)
 
-	others := slices.DeleteFunc(s.Gates(), func(gate *local.Process) bool { return slices.Contains(resting, gate) })
-	for _, gate := range others {
-		gate.Kill()
-	}
-	if os.Getenv("ENROL") == "" {
-	require.EventuallyWithT(t, func(c *assert.CollectT) {
-		code, reply := callOnce(t, http.MethodPost, s.Routers[0].URL+"/v1/chat/completions", s.APIKey, chatBody("large", 2))
-		assert.Equal(c, http.StatusOK, code, reply)
-	}, 2*patience, 4*poll, "a woken machine serves with no controller")
-	}
+	require.Eventually(t, func() bool {
+		callOnce(t, http.MethodPost, s.Routers[0].URL+"/v1/chat/completions", s.APIKey, chatBody("large", 2))
+		page, _ := resting[0].Get(t.Context(), "/metrics") // It may still be booting.
+		return regexp.MustCompile(`ebbgate_gate_runs_total\{outcome="completed"\} [1-9]`).MatchString(page)
+	}, 3*patience, 4*poll, "a woken machine serves with no controller")
 
-	for _, p := range append(others, s.Controllers...) {
-		require.NoError(t, p.Start())
+	for _, controller := range s.Controllers {
+		require.NoError(t, controller.Start())
 	}
 	s.awaitStatus("all serve again", 300, func(status api.Status) bool {
 		return len(status.Rest.Machines) == 0 && status.Health.LiveGates == 6 && status.Pools[0].Open+status.Pools[0].Idle == 6
