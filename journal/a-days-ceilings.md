@@ -1,0 +1,42 @@
+# A day's ceilings
+
+All figures are from simulated accelerators in virtual time.
+
+## The problem
+
+A flexible connection sends tomorrow's ceilings as a table. A trial user loaded one as 24 commands. A failure halfway left half a day, and a revision needed 24 more calls, each naming the command that it replaced.
+
+## What a schedule is
+
+| Option | For | Against |
+|---|---|---|
+| `limit_kw` by the hour in the site config | No new call | A change of config every day, on every node. No record of who gave it, and no report |
+| One command with many steps | One id and one report | Notice, baselines, the nodes' schedule, the clock's corrections and settlement would all need a second form |
+| The command line sends many commands, and releases them after a failure | No change to the ledger | Not whole if the sender dies, and no use to a program |
+| **One ledger entry that makes many ordinary commands** | Everything after the entry exists already | A report for each ceiling. At most 500 may be open |
+
+The entry is applied to a copy of the commands, which replaces them only if every ceiling is taken. Each command keeps the schedule's id and a hash of all of it.
+The hash is needed because ceilings that have ended are left out: the same file, loaded at noon and again at night, must be a repeat, and a file with one more row must not.
+
+`replaces` ends the whole of the earlier schedule. I weighed replacing only the hours that the new one covers. A file cannot tell a gap that means "no ceiling" from one that means "as before", so that rule would have had to guess.
+
+## The file
+
+The reader of utilities' meter data already knew delimiters, title rows, zones, numbered hours and decimal marks, so ceilings use it. But it forgives what a ceiling must not: it passes over a row with no time, an empty cell, a zero and a row in kVA.
+Each of those would have left the site with no ceiling for an hour, in silence. For ceilings they are errors, but for the zero, which is a ceiling. Tests of my own found two more:
+
+- A row with only a time of day in it was taken for a title.
+- On the night that clocks go back, two rows read `01:00` to `02:00`. The first ended at 02:00, and so overlapped the second.
+
+Of 87 rewritten copies of two sample files, as spreadsheets and people save them, 70 gave the same ceilings. The other 17 were refused with the line and the cause, such as an empty cell or `5,000`. None was misread.
+
+## Are they met at their start?
+
+`scenarios/limits/day-ahead.yaml` has six ceilings of three minutes, from 75% to 113% of the uncut power. It ran at a twentieth of the size on seeds 101 to 105, and again at a site that saves, with lower ceilings.
+
+| Site | Ceilings | The highest first second, of its ceiling | The highest 10 s mean | Late or refused |
+|---|---|---|---|---|
+| Ready | 30 | 99.3% | 99.1% | 0 |
+| Saving | 30 | 99.6% | 99.2% | 0 |
+
+On one seed at a tenth of the size, shedding began 7 to 19 s ahead. When a ceiling gives way to a higher one, power takes the usual minute to ramp up, so the site is under the new one by more than it need be for that minute.
