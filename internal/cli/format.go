@@ -13,7 +13,7 @@ func formatPower(kw float64) string {
 	if kw >= 100 || kw <= -100 {
 		return fmt.Sprintf("%.0f kW", kw)
 	}
-	return fmt.Sprintf("%.1f kW", kw)
+	return strings.Replace(fmt.Sprintf("%.1f kW", kw), "-0.0 ", "0.0 ", 1)
 }
 
 func formatInstant(at time.Time) string { return at.UTC().Format(time.RFC3339) }

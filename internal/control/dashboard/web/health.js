@@ -50,11 +50,12 @@ export function showHealth(status, calls, silent) {
   const unknown = silent.length > 0 ? ` A call may be open at ${silent.join(" or ")}, which cannot be asked.` : "";
   showState(health.live_gates > 0 ? status.state : "unknown", summary(status, calls) + unknown, health.condition, tones[health.condition]);
   const leads = status.leaderless ? "none leads" : `${status.leader} leads`;
+  const resting = status.rest?.machines.filter((machine) => machine.state !== "closing" && machine.state !== "clearing").length;
   fill(
     byId("nodes"),
     tier("Controllers", leads, health.spare_controllers, health.dead_controllers),
     tier("Routers", `${figure(health.live_routers)} up`, health.spare_routers, health.dead_routers),
-    tier("Gates", `${figure(health.live_gates)} up`, health.spare_gates, health.dead_gates),
+    tier("Gates", `${figure(health.live_gates)} up${resting ? `, ${figure(resting)} resting` : ""}`, health.spare_gates, health.dead_gates),
   );
   fill(byId("notices"), ...notices(status));
 }

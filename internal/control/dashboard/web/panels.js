@@ -127,7 +127,7 @@ function showReadiness(status) {
   showFigure("readiness", fine(status.readiness_kw), "kW");
   const { per_day, per_mwh, currency } = status.readiness_cost;
   const saved = status.between_cuts === "save" ? `; saving ${kilowatts(status.saved_kw)}` : "";
-  fill(byId("readiness-note"), `${money(per_day, currency)} a day, at ${money(per_mwh, currency)}/MWh${saved}`);
+  fill(byId("readiness-note"), `${money(per_day < 0.005 ? 0 : per_day, currency)} a day, at ${money(per_mwh, currency)}/MWh${saved}`);
   const differing = (status.paces ?? []).filter((pace) => figure(pace.token_ms) !== figure(pace.token_ms_under_save));
   const describe = (/** @type {(typeof differing)[0]} */ pace) =>
     make("p", "", `${pace.pool}: ${figure(pace.token_ms)} ms a token, or ${figure(pace.token_ms_under_save)} without it`);

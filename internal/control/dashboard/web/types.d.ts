@@ -24,6 +24,7 @@ interface Status {
   readiness_cost: { per_mwh: number; currency: string; per_day: number };
   least_offer?: { kw: number; at: string; over_s: number };
   between_cuts: "ready" | "save";
+  rest?: { machines: { name: string; state: string }[] };
   saved_kw: number;
   paces: { pool: string; token_ms: number; token_ms_under_save: number }[] | null;
   metered_cut_kw?: number;
