@@ -31,7 +31,7 @@ In one scenario played both ways, a resting machine's feed drew 2.97, 0.16 and 3
 
 ## The idle clock
 
-`idle_clock: low` is a linger of 52 W for 2 s, and 150 ms added to the first step after it. Ebbgate's profiles are calibrated on those engines, but have no field for the wake.
+`idle_clock: low` is a linger of 52 W for 2 s, and 150 ms added to the first step after it. Ebbgate's profiles are calibrated on those engines, and [have the wake too](calibrating-a-wake.md).
 
 An earlier trial had seen answers move with no fault, and had blamed the watch for hung engines. On eight large instances with conversations, three runs moved 4 of about 2,800 answers, and none with the clock high.
 Each was ended as `cache_missed` after 0.3 to 0.4 s, though its prompt had hit. A gate calls a miss once an engine has read for 0.2 s more than it owed, and the wake takes three quarters of that.
