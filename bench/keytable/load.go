@@ -26,7 +26,7 @@ const (
 type load struct {
 	clients          []*keygroup.Client
 	claims, finishes timings
-	wrong            atomic.Int64
+	wrong, refused   atomic.Int64
 	unfinished       sync.WaitGroup
 
 	mu      sync.Mutex
@@ -73,18 +73,26 @@ func (l *load) send(ctx context.Context, perS float64) {
 	<-ctx.Done()
 }
 
-func (l *load) timed(client *keygroup.Client, op, claim keytable.Op, took *timings) {
+func (l *load) timed(client *keygroup.Client, op, claim keytable.Op, took *timings) (hadRoom bool) {
 	began := time.Now()
 	result := do(context.Background(), client, op)
 	took.add(time.Since(began))
+	if op.Verb == keytable.Claim && result.Outcome == keytable.Full {
+		l.refused.Add(1)
+		return false
+	}
 	if r := result.Record; result.Outcome != keytable.Done || r.Run != claim.Run || r.Place != claim.Place || r.Digest != claim.Digest {
 		l.wrong.Add(1)
 	}
+	return true
 }
 
 // claim leaves no goroutine to wait, since collecting 50,000 stacks would delay the clients more than the table does.
 func (l *load) claim(client *keygroup.Client, op keytable.Op) {
-	l.timed(client, op, op, &l.claims)
+	if !l.timed(client, op, op, &l.claims) {
+		l.unfinished.Done()
+		return
+	}
 	time.AfterFunc(streamTime, func() { l.finish(client, op) })
 }
 
@@ -116,6 +124,9 @@ func (l *load) check(ctx context.Context) error {
 		})
 	}
 	checks.Wait()
+	if refused := l.refused.Load(); refused > 0 {
+		fmt.Printf("  %d keys were refused, since the table was full\n", refused)
+	}
 	if wrong := l.wrong.Load(); wrong > 0 {
 		return fmt.Errorf("%d operations had a wrong answer, or none", wrong)
 	}

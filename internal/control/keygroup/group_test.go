@@ -211,13 +211,38 @@ func TestTheLeadersMemoryBoundsTheTable(t *testing.T) {
 		client, _ := c.client("r")
 		for key := range 80 {
 			require.Equal(t, keytable.Done, do(client, claim(key, 1)))
+			if key == 74 {
+				assert.ErrorContains(t, c.Member("c0").Warning(), "holds 75 keys of 90")
+			}
 		}
 		other := claim(80, 1)
 		assert.Equal(t, keytable.Full, do(client, other))
 		other.Tenant = 2
 		assert.Equal(t, keytable.Done, do(client, other))
-		assert.ErrorContains(t, c.Member("c0").Warning(), "holds 81 keys of 90")
+		assert.ErrorContains(t, c.Member("c0").Warning(), "nearly full, with 81 keys of 90")
 	})
+}
+
+// mixedLedger has members of another release.
+type mixedLedger struct{ Ledger }
+
+func (mixedLedger) OneFormat() bool { return false }
+
+func TestTheTableGrowsWithMemoryOnceNoControllerIsOfAnEarlierRelease(t *testing.T) {
+	const twice = 2 * keytable.DefaultCapacity
+	withCluster(t, 3, func(t *testing.T, c *cluster) {
+		c.memoryBytes = twice * RecordBytes
+		c.StartAll()
+		client, _ := c.client("r")
+		require.Equal(t, keytable.Done, do(client, claim(0, 1)))
+		time.Sleep(3 * time.Second)
+		for _, name := range c.Names {
+			assert.Equal(t, twice, c.Member(name).replica.Load().machine.summary.Load().capacity, name)
+		}
+	})
+	mixed := &Server{Options: Options{Ledger: mixedLedger{}, MemoryBytes: twice * RecordBytes}}
+	assert.EqualValues(t, keytable.DefaultCapacity, mixed.capacity(&summary{capacity: keytable.DefaultCapacity}))
+	assert.EqualValues(t, twice, mixed.capacity(&summary{capacity: twice}), "a member that is only down does not shrink it")
 }
 
 func TestATableThatIsStuckDelaysNoCommand(t *testing.T) {

@@ -97,7 +97,8 @@ func (l *leader) keepTime() {
 	for dueS := clock.NowS() + 1; clock.Sleep(l.life, max(dueS-clock.NowS(), 0)); dueS++ {
 		table := l.machine.summary.Load()
 		if table.records > 0 || table.opensInS > 0 {
-			_, _ = l.Propose(l.life, entryHeader{Term: l.began.Term, Tick: true}.encode()) // A tick that is lost only keeps records for longer.
+			tick := entryHeader{Term: l.began.Term, Tick: true, Capacity: l.server.capacity(table)}
+			_, _ = l.Propose(l.life, tick.encode()) // A tick that is lost only keeps records for longer.
 		}
 		before := opensInS
 		if opensInS = l.machine.summary.Load().opensInS; opensInS == 0 || opensInS >= before { // a further closing must not be cut short

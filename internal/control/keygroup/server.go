@@ -24,6 +24,7 @@ const RecordBytes = 256
 type Ledger interface {
 	Generation() uint64
 	Founded() bool
+	OneFormat() bool
 	SharePort() (net.Listener, func(ctx context.Context, name string) (net.Conn, error))
 }
 
@@ -111,8 +112,7 @@ func (s *Server) runReplica(ctx context.Context, dir string, first bool) error {
 		group.FirstGeneration = s.Ledger.Generation
 	}
 	group.TakeLead = func(ctx context.Context, _ uint64) (uint64, error) {
-		capacity := max(min(s.MemoryBytes/RecordBytes, keytable.DefaultCapacity), 1)
-		_, err := r.Propose(ctx, entryHeader{Capacity: uint32(capacity), NewSite: s.isFirst(r)}.encode())
+		_, err := r.Propose(ctx, entryHeader{Capacity: s.capacity(r.machine.summary.Load()), NewSite: s.isFirst(r)}.encode())
 		return 0, err
 	}
 	var err error
@@ -213,9 +213,12 @@ func (s *Server) Warning() error {
 	case r.opensInS() > 0:
 		found = append(found, fmt.Errorf("%s for another %d s: after a start of the whole site or a loss of data, the key table may lack earlier answers",
 			refused, r.opensInS()))
+	case table.records >= keytable.OneTenantsMost(table.capacity)*99/100: // each second, some lapse
+		found = append(found, fmt.Errorf("the key table is nearly full, with %d keys of %d, so an API key that has most of them is refused new ones: %s",
+			table.records, table.capacity, moreRoom(table.capacity)))
 	case table.records > table.capacity/5*4:
-		found = append(found, fmt.Errorf("the key table holds %d keys of %d, so the busiest API key's new ones will soon be refused: give the controllers more memory",
-			table.records, table.capacity))
+		found = append(found, fmt.Errorf("the key table holds %d keys of %d, so the busiest API key's new ones will soon be refused: %s",
+			table.records, table.capacity, moreRoom(table.capacity)))
 	}
 	return errors.Join(found...)
 }

@@ -74,7 +74,7 @@ func Restore(blocks iter.Seq[[]byte]) (*Table, error) {
 		switch kind := d.byte(); {
 		case kind == headerBlock && records < 0:
 			t.now, t.opens, t.capacity, t.finishes = uint32(d.varint()), uint32(d.varint()), int(d.varint()), d.varint()
-			records = int(min(d.varint(), DefaultCapacity))
+			records = int(min(d.varint(), MostCapacity))
 			t.rows.index = make(map[Key]slot, records)
 		case kind == placeBlock && records >= 0:
 			places = append(places, Place(block[1:]))

@@ -3,8 +3,11 @@ package keytable
 import "math"
 
 const (
-	// DefaultCapacity holds 25,000 keys a second from one tenant, whose answers take up to 55 s.
+	// DefaultCapacity holds 25,000 keys a second from one tenant, whose answers take up to 55 s. It is also the most that
+	// a controller of 0.7.0 takes.
 	DefaultCapacity = 5_000_000
+	// MostCapacity holds four times as many, which is all that one leader can record.
+	MostCapacity = 20_000_000
 	// A tenant may hold up to shareRatio times the room that is still free. One tenant alone can therefore take 8/9 of
 	// the table, and however much it asks for, the rest stays free for others.
 	shareRatio = 8
@@ -53,11 +56,14 @@ func (t *Table) Finishes() uint64 { return t.finishes }
 // OpensInS is 0 if the table is open, and otherwise the number of ticks until it opens.
 func (t *Table) OpensInS() uint32 { return max(t.opens, t.now) - t.now }
 
-// SetCapacity sets the most records that Claims may add up to, which is at most DefaultCapacity. It drops none.
-func (t *Table) SetCapacity(records int) { t.capacity = min(records, DefaultCapacity) }
+// SetCapacity sets the most records that Claims may add up to, which is at most MostCapacity. It drops none.
+func (t *Table) SetCapacity(records int) { t.capacity = min(records, MostCapacity) }
 
 // Capacity is the most records that the table takes.
 func (t *Table) Capacity() int { return t.capacity }
+
+// OneTenantsMost is how many records one tenant alone may have, in a table of some capacity.
+func OneTenantsMost(capacity int) int { return capacity * shareRatio / (shareRatio + 1) }
 
 // Len counts the records.
 func (t *Table) Len() int { return len(t.rows.index) }

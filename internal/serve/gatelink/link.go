@@ -158,6 +158,7 @@ var queues = sync.Pool{New: func() any { return new([]byte) }}
 
 func (l *link) enqueue(op byte, id uint32, count int, data []byte) {
 	l.owes = false
+	l.stirred.Store(true)
 	if l.queued == nil {
 		l.queued = queues.Get().(*[]byte)
 	}
@@ -292,6 +293,7 @@ func (l *link) close() {
 	l.mu.Lock()
 	streams := l.streams
 	l.closed, l.streams, l.queued = true, nil, nil
+	l.stirred.Store(true)
 	l.mu.Unlock()
 	socket.HangUp(l.conn)
 	for _, s := range streams {

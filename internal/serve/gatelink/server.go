@@ -82,6 +82,7 @@ func (s *Server) Adopt(conn *tls.Conn) { s.AdoptFor(conn, s.Handle) }
 // AdoptFor is Adopt, with a handler for that connection's streams alone.
 func (s *Server) AdoptFor(conn *tls.Conn, handle func(*Stream)) {
 	l := newLink(conn, handle, s.Noted)
+	l.gateLoses = &s.links.losing
 	defer l.close()
 	if s.links.add(l) == nil {
 		l.read()

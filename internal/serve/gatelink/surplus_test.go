@@ -12,6 +12,21 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
 
+func TestALinkThatHasLongBeenIdleIsWatchedAgainOnceItIsUsed(t *testing.T) {
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		p := newPair(t)
+		client := p.client(t.Context(), p.site.Identity(pki.Router, "router-0"))
+		client.Connect(p.gate)
+		p.clock.Sleep(t.Context(), 2*dormantTicks*reach.LinkTickS)
+		p.listener.mute.Lock()
+		defer p.listener.mute.Unlock()
+		client.Ask(p.gate, &wire.Attach{}, make(chan struct{}, 1))
+		p.clock.Sleep(t.Context(), pastSilenceS)
+		assert.True(t, client.Lost(p.gate))
+		assert.Zero(t, client.Links())
+	})
+}
+
 func TestALinkThatWasDialledOnDemandIsClosedOnlyOnceItHasLongBeenIdle(t *testing.T) {
 	sockettest.OnFakeTime(t, func(t *testing.T) {
 		p := newPair(t)

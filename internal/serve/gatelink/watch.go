@@ -17,16 +17,23 @@ import (
 // Larger writes relieve it, and it would be back with the small ones.
 const pressureHoldsS = 30.0
 
+// dormantTicks outlast all that a link's watch remembers of its last use.
+const dormantTicks = 150
+
 // vitals are what the watch has found of a link. Only its goroutine uses liveness, resends and the counts.
 type vitals struct {
 	liveness reach.Liveness
+	// idleTicks counts those since the link had a stream or a frame. stirred is set by whatever this end does with it, until the next tick.
+	idleTicks int
+	stirred   atomic.Bool
 	// silenced is set if the link was closed because its peer fell silent.
 	silenced, strained atomic.Bool
 	// At a gate: TCP's counts at the last tick, and the reach.LossReport that they led to.
 	resends      reach.Resends
 	sent, resent uint32
 	loss         atomic.Uint32
-	gateLoses    atomic.Bool
+	// gateLoses is shared by all of a gate's links.
+	gateLoses *atomic.Bool
 }
 
 // countPackets judges a gate's link by what TCP has had to send again.
@@ -43,10 +50,15 @@ func (l *link) countPackets() reach.Loss {
 
 // Loss is what a gate has found of the stream's link, and of its links together.
 func (s *Stream) Loss() reach.LossReport {
-	return reach.LossReport{Link: reach.Loss(s.link.loss.Load()), Gate: s.link.gateLoses.Load()}
+	return reach.LossReport{Link: reach.Loss(s.link.loss.Load()), Gate: s.link.gateLoses != nil && s.link.gateLoses.Load()}
 }
 
 func (l *link) peerStrained() bool { return l.strained.Load() || l.heardStrain.Load() }
+
+// dormant reports whether the watch may pass over the link. Most of a large site's links are idle, and a look at one can take a system call.
+func (l *link) dormant(pressed bool) bool {
+	return l.idleTicks > dormantTicks && !l.stirred.Load() && !l.heard.Load() && l.pressed.Load() == pressed
+}
 
 // tick advances the link's liveness by awakeTicks.
 func (l *link) tick(awakeTicks float64, strained, pressed bool, shared *reach.SharedFailure) {
@@ -62,6 +74,9 @@ func (l *link) tick(awakeTicks float64, strained, pressed bool, shared *reach.Sh
 	owes := l.owes // a stream that needed no reply, or was closed before it, must not leave its router waiting
 	traffic.Busy = len(l.streams) > 0
 	traffic.Asked = l.asked
+	if l.idleTicks++; l.stirred.Swap(false) || traffic.Heard || traffic.Busy || traffic.Asked {
+		l.idleTicks = 0
+	}
 	traffic.Wrote = l.wrote
 	l.wrote = false
 	if !traffic.Heard {
@@ -123,6 +138,8 @@ type links struct {
 	stopped bool
 	// slowPath is the latest reach.Reach.SlowPath.
 	slowPath atomic.Bool
+	// losing is reach.LossReport.Gate.
+	losing atomic.Bool
 }
 
 var errStopped = errors.New("this node is stopping")
@@ -146,6 +163,7 @@ func (s *links) add(l *link) error {
 func (s *links) watch(ctx context.Context, clk clock.Clock, own *strain.Monitor, shared reach.SharedFailure) {
 	lastS := own.AwakeS()
 	var pressedUntilS float64
+	var watched []*link
 	var losses reach.Losses[*link]
 	clk.Every(ctx, reach.LinkTickS, func() {
 		awakeS := own.AwakeS()
@@ -156,18 +174,24 @@ func (s *links) watch(ctx context.Context, clk clock.Clock, own *strain.Monitor,
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
+		pressed := awakeS < pressedUntilS
+		watched = watched[:0]
 		for l := range s.open {
-			l.tick(awakeTicks, own.Strained(), awakeS < pressedUntilS, &shared)
+			if !l.dormant(pressed) {
+				watched = append(watched, l)
+				l.tick(awakeTicks, own.Strained(), pressed, &shared)
+			}
 		}
 		shared.Tick(s.slowPath.Load())
-		for l := range s.open {
+		for _, l := range watched {
 			if !l.judge(&shared) {
 				delete(s.open, l)
 			} else if l.liveness.AtGate {
 				losses.Note(l, l.countPackets())
-				l.gateLoses.Store(losses.Shared())
 			}
 		}
+		clear(watched)
+		s.losing.Store(losses.Shared())
 		losses.Tick(reach.LinkTickS)
 	})
 	s.mu.Lock()

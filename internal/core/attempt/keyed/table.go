@@ -50,7 +50,8 @@ func (t *Table) hear(nowS float64, result *keytable.Result) (found trouble) {
 	switch result.Outcome {
 	case keytable.Done, keytable.Held, keytable.Absent:
 	case keytable.Full: // perhaps only for one API key
-		return trouble{wire.TableUnavailable, wire.TableMessage + " has no room for more of this API key's"}
+		return trouble{wire.TableUnavailable, wire.TableMessage + " is full, or this API key has its whole share of it. " +
+			"A key leaves it 2 minutes after its answer has ended, and a private key takes no room"}
 	case keytable.Closed:
 		found = trouble{wire.TableUnavailable, wire.TableMessage + " is closed for 2 minutes after a start of the whole site " +
 			"or a loss of its data, since it may lack keys that have had an answer"}
