@@ -2,11 +2,11 @@ package router
 
 import (
 	"math"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"sync/atomic"
 
-	"github.com/ebbgate/ebbgate/internal/base/node"
 	"github.com/ebbgate/ebbgate/internal/base/socket"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
@@ -47,16 +47,25 @@ func (p *ownPath) queueS(peer string) float64 {
 	return 0
 }
 
-// trips reads the round trips of some streams' sockets. A map's order makes the choice random.
+// trips reads the round trips of some streams' sockets, from a random place in the wheel on.
 func (h *heartbeats) trips() (trips []reach.ClientTrip) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for c := range h.clients {
-		if smoothed, least, ok := socket.RoundTrip(node.Conn(c.request.Context())); ok {
-			trips = append(trips, reach.ClientTrip{Peer: c.peer, Conn: c.request.RemoteAddr, SmoothedS: smoothed.Seconds(), LeastS: least.Seconds()})
-		}
-		if len(trips) == sampledStreams {
-			break
+	for _, slot := range rand.Perm(len(h.wheel)) {
+		watches := h.wheel[slot]
+		first := rand.IntN(max(len(watches), 1))
+		for i := range watches {
+			w := watches[(first+i)%len(watches)]
+			c := w.client
+			if c == nil || !c.stream {
+				continue
+			}
+			if smoothed, least, ok := socket.RoundTrip(w.conn); ok {
+				trips = append(trips, reach.ClientTrip{Peer: c.peer, Conn: c.request.RemoteAddr, SmoothedS: smoothed.Seconds(), LeastS: least.Seconds()})
+			}
+			if len(trips) == sampledStreams {
+				return trips
+			}
 		}
 	}
 	return trips
