@@ -32,7 +32,7 @@ With 12% of gates replaced each minute, 71% of callers' keys were refused. Route
 | 341, which fills an entry | 1.4–1.6 | 9.7–10.3 | 23–32 |
 | 2,000, as with no bound on an entry | 1.1–1.6 | 40–62 | 84–103 |
 
-So the bound is worth about 60 ms, and the worst that is left is 0.3% of a command's 10 s. A fleet of 2,000 such gates joins in six entries, or 3 s.
+So the bound is worth about 60 ms, and the worst that is left is 0.3% of a command's 10 s. A fleet of 2,000 such gates joins in six entries, which now [follow each other at once](a-campus.md#joining).
 In `TestChurnGrowsNeitherPlansNorEntries`, 10% of 2,000 gates die each minute. That writes 96 KB a minute, and plans stay within 1.27 times the slots in use: a dead gate has its slots for 60 s, they are held for 60 more, and gates of unlike sizes leave gaps.
 
 ## When is a silent node dead?
@@ -103,7 +103,7 @@ The chart ran on five real nodes in namespaces of one host, with 18 simulated en
 The roster lists the gates and routers, each with the random id of its process. It is in the ledger, so a plan names only a roster that a majority of controllers have on disk.
 [Machines](../docs/machines.md#join-and-leave) says when a node joins and leaves.
 
-The leader records the joins and leaves of each half second as one entry, with at most 2,048 gates and instances, and has one such entry in flight. So a whole fleet that starts at once joins over a few entries, and commands pass between them.
+The leader records the joins and leaves of each half second in entries of at most 2,048 gates and instances, and has one such entry in flight. So a whole fleet that starts at once joins over a few entries, and commands pass between them.
 
 Each instance has a **slot**, its place in a plan's lists. The slots of a gate that leaves are barred for 60 s, and then reused. A gate that restarts before it has left keeps its slots.
 

@@ -12,8 +12,12 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
-// batchPeriodS is the least time between two changes of the roster. Each is one entry in the ledger, and is sent whole to every router.
-const batchPeriodS = 0.5
+const (
+	// batchPeriodS is the least time between two changes of the roster, since each is sent whole to every router.
+	batchPeriodS = 0.5
+	// A change is one entry in the ledger, or up to mostEntries while a site starts. Commands pass between them.
+	mostEntries = 8
+)
 
 // Ledger is where a leader keeps the roster.
 type Ledger interface {
@@ -112,20 +116,43 @@ func (m *members) run(ctx context.Context) {
 	}
 }
 
-// record puts the joins and leaves that are due in the ledger, as one entry.
+// record puts the joins and leaves that are due in the ledger, and then makes one roster of them.
 func (m *members) record(ctx context.Context) {
 	defer m.track(func(*membership.Tracker, float64) { m.recording = false })
-	change := m.nextChange()
-	if change.Empty() {
-		return
+	change, gates := m.nextChange()
+	var record *membership.Record
+	for entries := 1; !change.Empty(); entries++ {
+		change.HoldFor = m.hub.Clock.Real(membership.HoldS)
+		if err := m.ledger.ChangeMembership(ctx, change); err != nil {
+			m.hub.Log.Debug("cannot record a change of the roster yet", "error", err)
+			break
+		}
+		record, _ = m.ledger.Membership()
+		m.tellOf(change, record)
+		if gates = leftOut(gates, change); len(gates) == 0 || len(change.Join) == 0 || entries == mostEntries {
+			break
+		}
+		m.track(func(t *membership.Tracker, nowS float64) {
+			t.SetRecord(record)
+			change = t.Next(nowS, gates)
+		})
 	}
-	change.HoldFor = m.hub.Clock.Real(membership.HoldS)
-	if err := m.ledger.ChangeMembership(ctx, change); err != nil {
-		m.hub.Log.Debug("cannot record a change of the roster yet", "error", err)
-		return
+	if record != nil {
+		m.adopt(record)
 	}
-	record, _ := m.ledger.Membership()
-	m.adopt(record)
+}
+
+// leftOut returns the gates that a change does not add. The tracker has zeroed those that it did not admit.
+func leftOut(gates []membership.Gate, change *membership.Change) []membership.Gate {
+	joined := make(map[string]bool, len(change.Join))
+	for at := range change.Join {
+		joined[change.Join[at].Name] = true
+	}
+	return slices.DeleteFunc(slices.Clone(gates), func(gate membership.Gate) bool { return gate.Name == "" || joined[gate.Name] })
+}
+
+// tellOf tells the planner and the log of a change that has led to a record.
+func (m *members) tellOf(change *membership.Change, record *membership.Record) {
 	for _, left := range change.LeaveRouters {
 		if !hasRouter(record, left.Name) {
 			m.routerLeft(left.Name)
@@ -143,7 +170,8 @@ func hasRouter(record *membership.Record, name string) bool {
 	return slices.ContainsFunc(record.Routers, func(router membership.Router) bool { return router.Name == name })
 }
 
-func (m *members) nextChange() (change *membership.Change) {
+// nextChange also returns the declarations that the roster lacks.
+func (m *members) nextChange() (change *membership.Change, gates []membership.Gate) {
 	var waiting []declared
 	m.track(func(*membership.Tracker, float64) {
 		waiting, m.recording = slices.Collect(maps.Values(m.waiting)), true
@@ -154,7 +182,6 @@ func (m *members) nextChange() (change *membership.Change) {
 	if opened {
 		m.adopt(record) // an entry whose outcome was unknown may have been recorded
 	}
-	var gates []membership.Gate
 	for _, gate := range waiting {
 		if _, current := m.next.Load().seat(&gate.Gate); !current {
 			gates = append(gates, membership.Gate{Member: plan.Member{Gate: gate.Gate}, Process: membership.ProcessID(gate.Boot)})
@@ -162,7 +189,7 @@ func (m *members) nextChange() (change *membership.Change) {
 	}
 	if opened {
 		m.track(func(t *membership.Tracker, nowS float64) { change = t.Next(nowS, gates) })
-		return change
+		return change, gates
 	}
 	inherited := m.inherited()
 	numbering := inherited.Numbering
@@ -181,7 +208,7 @@ func (m *members) nextChange() (change *membership.Change) {
 			}
 		}
 	})
-	return change
+	return change, gates
 }
 
 // track calls use with the tracker locked.

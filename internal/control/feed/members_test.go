@@ -2,6 +2,7 @@ package feed
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -40,6 +41,22 @@ func TestNoPlanNamesAGateThatTheLedgerLacks(t *testing.T) {
 	s.ledger.edit(func() { s.ledger.noQuorum = false })
 	s.eventually("the second joins once that can be recorded", func() bool { return seated(second) })
 	assert.Equal(t, s.recorded().Roster(), *root.View().Roster)
+}
+
+func TestGatesThatFillSeveralEntriesJoinInOneRoster(t *testing.T) {
+	const gates, instancesEach = 12, 1000
+	s := newSite(t)
+	s.ledger.record = &membership.Record{Epoch: 1, Numbering: 7}
+	m := newMembers(NewHub(s.options(pki.Controller, "c")), s.ledger)
+	for at := range uint64(gates) {
+		gate := declared{Gate: declaration(t, fmt.Sprint("gate-", at), instancesEach), Boot: at + 1}
+		m.declare([]declared{gate})
+		m.tracker.SetRecord(s.ledger.record)
+		m.tracker.Hear(s.clock.NowS(), membership.Report{Role: membership.RoleGate, Name: gate.Name, Process: membership.ProcessID(gate.Boot)})
+	}
+	m.record(t.Context())
+	assert.Len(t, m.next.Load().Members, gates)
+	assert.Equal(t, gates/2, s.ledger.entries)
 }
 
 func TestALeaderWaitsForTheLedgerOnlyInANewEpoch(t *testing.T) {

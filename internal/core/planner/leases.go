@@ -176,7 +176,10 @@ func (p *Planner) peerStatus(other *peer) PeerStatus {
 	ps, status := &p.peers, PeerStatus{Site: other.Site, Area: other.Area, Leased: map[fleet.Pool]float64{}, Granted: p.grantedTo(other.Site)}
 	for id, pool := range p.pools {
 		for _, l := range ps.leases[id][ps.scopeOf(other)] {
-			if share := float64(l.Share) * ps.linkedShare(l.Site, pool.FirstS); l.Site == other.Site && share > 0 {
+			if l.Site != other.Site {
+				continue
+			}
+			if share := float64(l.Share) * ps.linkedShare(l.Site, pool.FirstS); share > 0 {
 				status.Leased[pool.name] = share
 			}
 		}
