@@ -54,7 +54,7 @@ Its cost for each plan and roster also grows with the site, under the router's l
 ## A changed roster
 
 The work that grows with the site is `local.NewGates`. One caller does it outside the router's lock, while the others go on with the roster before.
-With 48,000 instances on 12,000 gates it takes 12 ms, and the lock is then held for 2.8, where 0.7.0 held it for 20 (`BenchmarkAChangedRosterAtACampus`, on a busy core).
+With 48,000 instances on 12,000 gates it takes 10 to 12 ms, and the lock is then held for 2.2 to 2.3, where 0.7.0 held it for 14 to 16 (`BenchmarkAChangedRosterAtACampus`, three runs each in turn).
 
 ## What we found on the way
 
@@ -65,7 +65,7 @@ With 48,000 instances on 12,000 gates it takes 12 ms, and the lock is then held 
 - We expected loans to matter most in a deep cut with many routers. There they gain 2% of the offer. They matter when routers are few.
 - A test with 1,500 real gates in one process did not finish in 200 s. `TestACampusServesAndResumesAtGatesToWhichItsRoutersHaveNoLink` has four, among 12,000 that rest.
 
-The trial is `a1c868c9`, in history. `TRY_WHOLE`, `TRY_CELLS`, `TRY_FORWARD` and `TRY_NOLOAN` are its switches. `scenarios/campus/turns.yaml` is its scenario.
+The trial is `a1c868c9`, in history. `TRY_WHOLE`, `TRY_CELLS`, `TRY_FORWARD` and `TRY_NOLOAN` are its switches. `bench/campus/turns.yaml` is its scenario.
 
 ## Joining
 
