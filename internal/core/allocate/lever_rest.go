@@ -76,7 +76,7 @@ func (a *Allocator) RestNeed(p *forecast.Pool) rest.Need {
 // A machine that rests takes its part of the cache with it, and the turns that then miss need more instances than their work does now.
 // That shows only minutes later, too late to undo. tierShare is measured on one mix of agents (journal/resting-machines.md).
 func cachingInstances(p *forecast.Pool) float64 {
-	const tierShare = 0.7
+	const tierShare = 0.5
 	if !p.Priced {
 		return 0
 	}

@@ -141,7 +141,7 @@ func (p *Planner) judge(nowS float64, order *plan.Order, wakingKW float64) deliv
 	}
 	if leftS := order.DueS - nowS; leftS > 0 && order.DueS > order.StartS {
 		d.state = Shedding
-		d.deliverableKW = min(max(p.inPlaceKW(order.BaselineKW, leftS+forecast.HeldFromS), d.deliveredKW), order.CutKW)
+		d.deliverableKW = min(max(p.withRestsKW(order.BaselineKW, leftS+forecast.HeldFromS), d.deliveredKW), order.CutKW)
 		return d
 	}
 	// Each step of a ramp has the same time to arrive as a whole cut has.

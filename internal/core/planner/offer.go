@@ -61,6 +61,14 @@ func (p *Planner) inPlaceKW(baselineKW, afterS float64) float64 {
 	if !p.latest.Learned {
 		return 0
 	}
+	return p.allocator.Deepest().WholeKW(baselineKW-p.unofferedKW(), afterS)
+}
+
+// withRestsKW is inPlaceKW if machines rest too, which no firm figure counts on.
+func (p *Planner) withRestsKW(baselineKW, afterS float64) float64 {
+	if !p.latest.Learned {
+		return 0
+	}
 	return p.allocator.DeepestInTime().WholeKW(baselineKW-p.unofferedKW(), afterS)
 }
 
@@ -76,10 +84,10 @@ func (p *Planner) beginningNowKW() float64 {
 // leadS is how long before its start a cut must begin so as to be whole then, or nil if no notice is enough.
 func (p *Planner) leadS(cutKW float64) *float64 {
 	if cutKW > p.beginningNowKW() {
-		return nil
-	}
-	if cutKW > max(p.allocator.Deepest().WholeKW(p.offer.baselineKW-p.unofferedKW(), plan.NoticeS), p.offer.availableKW) {
-		return new(float64(plan.NoticeS)) // machines must rest, and only as many do as meet the cut once cooling has followed
+		if cutKW > p.withRestsKW(p.offer.baselineKW, plan.NoticeS) {
+			return nil
+		}
+		return new(float64(plan.NoticeS)) // only as many machines rest as meet the cut once cooling has followed
 	}
 	inPlaceKW := func(afterS int) float64 { return p.inPlaceKW(p.offer.baselineKW, float64(afterS)) }
 	cutKW = min(cutKW, inPlaceKW(plan.NoticeS))

@@ -20,8 +20,7 @@ const (
 	// shownS after a machine has been read to be off, a meter has shown it.
 	shownS = 10.0
 	// offeredRestShare of what more rests would save is offered: the reserve may grow, and a machine may fail to empty or to stop.
-	// In a pool of long contexts, the turns that then miss take back a further quarter.
-	offeredRestShare, offeredCachingShare = 0.9, 0.7
+	offeredRestShare = 0.9
 	// surgeShare of the site's power is how far wakes that can wait may take it over its power with every machine on.
 	surgeShare = 0.005
 	// With no machine allowed to rest, status says every couldRestS which ones could.
@@ -220,6 +219,7 @@ func (p *Planner) restMachines(nowS float64) []*rest.Machine {
 	for at, m := range p.machines {
 		one := &all[at]
 		*one = rest.Machine{Name: m.name, Heard: !m.silent(nowS), Up: m.up(nowS), Empty: true, Cleared: m.rest.cleared}
+		one.Needed = p.roster.Members[at].Labels[rest.NeverLabel] == string(rest.Never)
 		one.Instances, counts = counts[:len(p.pools)], counts[len(p.pools):]
 		for _, i := range m.instances {
 			profile, count := &i.Hardware.Profile, float64(i.Hardware.Profile.Accelerators)
@@ -301,18 +301,14 @@ func (p *Planner) describeRests(site *rest.Site) {
 	}
 	status.CouldSaveKW = gain * couldKW
 	offered := status.Mode.Rests() && status.HookHeard && p.ledger.Records && !p.power.Blind()
-	share := offeredRestShare
 	for id, pool := range p.pools {
 		accelerators += float64(spare[id] * pool.Typical.Accelerators)
-		if pool.Priced {
-			share = offeredCachingShare
-		}
 	}
 	for id, pool := range p.pools {
 		pool.Rest.Spare, pool.Rest.Lacking = 0, max(int(math.Ceil(site.Keep[id].Least))-awake[id], 0)
 		if offered {
 			pool.Rest.Spare = spare[id]
-			pool.Rest.SavedW = share * 1000 * couldKW * numeric.Ratio(float64(pool.Typical.Accelerators), accelerators)
+			pool.Rest.SavedW = offeredRestShare * 1000 * couldKW * numeric.Ratio(float64(pool.Typical.Accelerators), accelerators)
 		}
 		if len(pool.all) > 0 && pool.name != unlisted {
 			reserve := site.Keep[id].Least

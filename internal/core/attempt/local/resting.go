@@ -15,8 +15,9 @@ func (s *Site) Pings(nowS float64) []reach.Gate {
 	return s.Reach.Tick()
 }
 
-// followRests keeps the gates of resting machines out of Reach. Over half of a site may rest, and so many silent gates would
-// pass for an island, and be dialled for hours. They come back once they may have woken, with or without a plan that says so.
+// followRests keeps the gates of resting machines out of Reach and Gates. Over half of a site may rest: so many silent gates would pass
+// for an island, be dialled for hours, and be asked for conversations' directories and keys' counts.
+// They come back once they may have woken, with or without a plan that says so.
 func (s *Site) followRests(nowS float64) {
 	if s.awake == nil && (s.held.Plan == nil || s.held.Plan.Rests == 0) {
 		return
@@ -25,7 +26,19 @@ func (s *Site) followRests(nowS float64) {
 	if !slices.Equal(awake, s.awake) {
 		s.awake = awake
 		s.Reach.SetGates(awake)
+		s.Gates = s.withResting.without(func(gate reach.Gate) bool { return s.rests(nowS, gate) })
 	}
+}
+
+// without leaves some of the shared gates out, so that the names which they had go to others.
+func (g Gates) without(left func(reach.Gate) bool) Gates {
+	kept := Gates{index: g.index, models: g.models}
+	for at, gate := range g.all {
+		if !left(gate) {
+			kept.all, kept.hashes = append(kept.all, gate), append(kept.hashes, g.hashes[at])
+		}
+	}
+	return kept
 }
 
 // rests is for a gate of the roster.

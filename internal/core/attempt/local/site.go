@@ -54,6 +54,8 @@ type Site struct {
 	watched   []reach.Gate
 	// awake has the gates that Reach was given, once any machine has rested.
 	awake []reach.Gate
+	// withResting is Gates before those of resting machines were left out.
+	withResting Gates
 	// hadGates stays set once any roster has had a gate.
 	hadGates bool
 	// models has an entry for each model of the roster.
@@ -89,7 +91,7 @@ func (s *Site) SetGates(gates Gates) {
 	s.setModels(gates.models)
 	s.numbering, s.members = roster.Numbering, roster.Members
 	s.Reach.SetGates(s.watched)
-	s.awake = nil
+	s.withResting, s.awake = gates, nil
 	s.followRests(s.held.MadeAtS)
 }
 
