@@ -18,7 +18,7 @@
 //  3. With no limit, each pool would draw what plain spreading does, or as little as a commitment allows (readiness.go).
 //  4. meet lowers that for each tier in turn. Each limit says which levers it needs (needs.go), the tier pulls them that far,
 //     and packing gives back what is to spare.
-//  5. The busy instances are divided into lanes (shape.go, terms.go, layout.go), unless long contexts are most of the work (prices.go).
+//  5. The busy instances are divided into lanes (shape.go, terms.go, layout.go), or a pool of long contexts is priced (prices.go).
 //
 // The ladder also answers what could be cut (offer.go), how much more work would fit (room.go, guests.go), and what nodes
 // should do if plans stop (schedule.go). Status reads how each limit stands from State.Limits.

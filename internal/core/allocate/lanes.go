@@ -72,6 +72,8 @@ type Lanes struct {
 	Unaided bool
 	// Free is set if the last plan had lanes, and neither a command nor a commitment held the pool's power down.
 	Free bool
+	// Priced is set while the pool has given up its lanes for prices.
+	Priced bool `cbor:",omitempty"`
 	// Eased is set while the pool gives some of the saving that a commitment allows.
 	Eased bool `cbor:",omitempty"`
 }

@@ -48,11 +48,12 @@ func (a *Allocator) layOut(p *forecast.Pool, commanded bool, roles []plan.Role) 
 	limited := saving || takesMovedWork(p, a.chosen.Moves) && busy < len(p.Instances)
 	pay := a.Prepare && p.SpreadPaces.MedianS > 0 && s.lanesPay(len(p.Instances), a.f.TrafficAgeS)
 	pay = pay || a.Prepare && grouped(p) && s.counts[plan.Heavy] > leastLacking
+	l.followDepth(p, uncut)
 	priced := false
 	switch {
 	case a.chosen.Unsteered || a.f.UnheardS > 0 && limited:
 		open(p.Instances[:busy], roles)
-	case p.Priced && a.f.UnheardS == 0:
+	case l.Priced && a.f.UnheardS == 0:
 		priced = true
 		a.layOutPriced(p, busy, roles)
 	case limited || pay && a.f.UnheardS == 0:

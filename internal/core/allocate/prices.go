@@ -6,15 +6,23 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
-// Routers place long contexts by price (plan.Prices). In a pool where those are most of the work they place every request so,
-// since a lane's fixed instances would churn their caches, and short requests can ride on the instances that agents keep awake.
+// Routers place long contexts by price (plan.Prices). A pool where those are much of the work places every request so in a deep cut:
+// a lane's fixed instances would churn their caches, and short requests can ride on the instances that the contexts keep awake.
+// Between cuts it has lanes like any other, since only they gather the answers that would outlast a cut's deadline.
 
 const (
+	// A pool gives up its lanes once it is under pricedUncut of the way from its deepest cut to none, and has them again from lanedUncut.
+	pricedUncut, lanedUncut = 0.5, 0.9
 	// Of the instances beyond the fewest, vacantShare stand empty at any moment, until a report and a plan have shown them to routers.
 	vacantShare = 0.1
 	// FillWorth would change by 1 in fillWorthS if every open instance stood empty.
 	fillWorthS, mostFillWorth = 0.25, 2
 )
+
+// followDepth decides whether the pool places every request by price.
+func (l *Lanes) followDepth(p *forecast.Pool, uncut float64) {
+	l.Priced = p.Priced && (uncut < pricedUncut || l.Priced && uncut < lanedUncut)
+}
 
 // layOutPriced opens the instances that will be busy longest, and turns the FillWorth loop.
 func (a *Allocator) layOutPriced(p *forecast.Pool, busy int, roles []plan.Role) {

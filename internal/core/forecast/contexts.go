@@ -13,13 +13,16 @@ import (
 
 // Contexts describes a pool's long contexts that are likely to return. It is zero in a pool that places none by price.
 type Contexts struct {
-	// HasContexts is set while the pool has any. Priced is set while they are most of its work, and it then has no lanes.
+	// HasContexts is set while the pool has any. Priced is set while they are so much of its work that a deep cut
+	// gives up its lanes, and places every request by price.
 	HasContexts, Priced bool
 	Tied                Tied
 	// Near and Far are plan.Prices'.
 	Near, Far plan.Fetch
 	// WaitedTokens hit the cache each second only because their turns waited for room at their homes.
 	WaitedTokens float64
+	// Crowding is the recent mean of its instances' plan.Room.Crowding.
+	Crowding float64
 }
 
 // Tied describes a pool's tied turns. It is zero where a cache tier lets every context move.
@@ -113,13 +116,18 @@ func (p *Pool) ReadingErrorW() float64 {
 	return readingError * p.Present(nil).PrefillS(&p.Profile) * p.BusyGain * p.promptW(1)
 }
 
-// impatientTokens is what other routers read again each second, because they do not wait for a home that has no room.
-// A home mostly lacks room because it is reading, so each such prompt causes more of them.
-func (p *Pool) impatientTokens(readTokens float64) float64 {
+// blindMissTokens is what other routers would read again each second, beyond the readTokens that any does. Turns find returnedTokens cached here.
+// They do not wait for a home that has no room, and a home mostly lacks room because it is reading, so each such prompt causes more.
+// Nor do they see which caches are crowded. A tier makes up for both.
+func (p *Pool) blindMissTokens(readTokens, returnedTokens float64) float64 {
 	const mostCascade = 0.5
+	// From fullCrowding, they push out pushedShare of what hits here. That is about half of what the sticky rival was seen to, so the baseline errs low.
+	const fullCrowding, pushedShare = 0.1, 0.06
 	if !p.Priced {
 		return 0
 	}
+	unloadedShare := 1 - float64(p.Near.Share)
 	waitedTokens := (1 - float64(p.Far.Share)) * p.WaitedTokens
-	return waitedTokens / (1 - min(numeric.Ratio(waitedTokens, readTokens), mostCascade))
+	pushedTokens := unloadedShare * pushedShare * min(p.Crowding/fullCrowding, 1) * returnedTokens
+	return pushedTokens + waitedTokens/(1-min(numeric.Ratio(waitedTokens, readTokens), mostCascade))
 }

@@ -34,7 +34,7 @@ func (p *Pool) SpreadOver(count float64) Spreading {
 		promptTokens += share * f.PromptTokens
 		extraSequences += share * f.ExtraSequences
 	}
-	load.PrefillTokens += p.impatientTokens(load.PrefillTokens)
+	load.PrefillTokens += p.blindMissTokens(load.PrefillTokens, returningTokens)
 	if count == 0 || load.Tokens < leastTokensPerS {
 		return Spreading{W: count * p.IdleGain * p.Profile.IdleW, StepS: p.Profile.DecodeS(1)}
 	}

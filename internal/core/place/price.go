@@ -11,8 +11,9 @@ import (
 )
 
 // A long context that is likely to return goes where it adds the least energy, now and through the contexts that it pushes out.
-// So does every request of a pool where those are most of the work. A search prices the request's home, the other instances of that
-// machine and a sample of the rest, and asks the cheapest first. See journal/one-price-for-a-context.md.
+// In a deep cut, so does every request of a pool where those are much of the work.
+// A search prices the request's home, the other instances of that machine and a sample of the rest, and asks the cheapest first.
+// See journal/one-price-for-a-context.md.
 
 const (
 	// The sample has so many busy instances, open ones that are empty, and closed ones that are.

@@ -17,8 +17,8 @@ import (
 const (
 	// A pool has prices once such contexts are leastContextShare of its work.
 	leastContextShare = 0.005
-	// It gives up its lanes once they are pricedShare, and takes them up again under unpricedShare.
-	pricedShare, unpricedShare = 0.65, 0.55
+	// It is forecast.Contexts' Priced from when they are pricedShare, until they are under unpricedShare.
+	pricedShare, unpricedShare = 0.25, 0.2
 	// mixS is how long that work is averaged over.
 	mixS = 30.0
 )
@@ -95,12 +95,14 @@ func (p *pool) followContexts(elapsedS float64) {
 	p.WaitedTokens = m.WaitedTokens / mixS
 	p.Near, p.Far = p.tier.fetches()
 
-	tied, newShare := 0.0, float32(1-numeric.Fade(elapsedS, arrivalsS))
+	tied, crowding, newShare := 0.0, 0.0, float32(1-numeric.Fade(elapsedS, arrivalsS))
 	for _, i := range p.usable {
 		tied += boolShare(i.tied > 0)
+		crowding += float64(i.crowding)
 		i.tiedTurns += newShare * (float32(i.tied) - i.tiedTurns)
 	}
 	numeric.Approach(&p.Tied.Exposure, -math.Log1p(-tied/float64(len(p.usable)+1)), elapsedS, arrivalsS)
+	numeric.Approach(&p.Crowding, numeric.Ratio(crowding, float64(len(p.usable))), elapsedS, mixS)
 	if p.Busy > 0 {
 		numeric.Approach(&p.Tied.HeldTokens, p.HeldTokens(p.moves, float64(p.Busy)), elapsedS, arrivalsS)
 	}
