@@ -191,9 +191,9 @@ func (p *Planner) unspreadKW() (kw float64) {
 // restGain is the facility's fall for each kW that machines shed by resting, with the part of cooling that soon follows.
 func (p *Planner) restGain() float64 { return (1 + p.power.SettledGain()) / 2 }
 
-// shedding reports whether a cut's deadline is ahead. Closing a busy machine then would hide its drain from the forecast.
+// shedding reports whether a cut has yet to reach its hold. Status has promised a figure for then, which emptying machines would upset.
 func (p *Planner) shedding(nowS float64) bool {
-	return p.order != nil && p.allocator.Hold.FreeAtS > nowS-forecast.DeadlineS
+	return p.order != nil && p.allocator.Hold.FreeAtS > nowS-forecast.HeldFromS
 }
 
 // restNeed adds the instances that are set aside from the pool's Instances.
