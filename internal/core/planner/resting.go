@@ -196,14 +196,22 @@ func (p *Planner) shedding(nowS float64) bool {
 	return p.order != nil && p.allocator.Hold.FreeAtS > nowS-forecast.HeldFromS
 }
 
-// restNeed adds the instances that are set aside from the pool's Instances.
+// restNeed adds the instances that are set aside from the pool's Instances, and allows for those that are slower than its typical one.
 func (p *Planner) restNeed(pool *pool) rest.Need {
 	need, aside := p.allocator.RestNeed(&pool.Pool), -float64(len(pool.Instances))
 	for _, i := range pool.all {
 		aside += boolShare(i.mayServe() && !i.resting)
 	}
-	aside = max(aside, 0)
-	return rest.Need{Own: need.Own + aside, Here: need.Here + aside, Cut: need.Cut + aside, Paced: need.Paced + aside, Cached: need.Cached}
+	worth := 0.0
+	for _, i := range pool.Instances {
+		worth += 1 / i.Hardware.WorkRatio
+	}
+	for _, count := range []*float64{&need.Own, &need.Here, &need.Cut} {
+		*count *= max(numeric.Ratio(float64(len(pool.Instances)), worth), 1)
+		*count += max(aside, 0)
+	}
+	need.Paced += max(aside, 0)
+	return need
 }
 
 func (i *instance) mayServe() bool {
@@ -243,7 +251,7 @@ func (p *Planner) restMachines(nowS float64) []*rest.Machine {
 func (i *instance) neededAwake(nowS float64) bool {
 	p := i.pool
 	return i.cordoned || i.sharing || i.foreignPeak.at(nowS) > 0 || i.serves != nil || p.name == unlisted ||
-		p.revisions.isCanary(i) || len(p.adapters[i.Slot]) > 0 && len(p.adapters) < len(p.all)
+		i.Hardware.Profile.ContextTokens > p.Typical.ContextTokens || p.revisions.isCanary(i) || len(p.adapters[i.Slot]) > 0 && len(p.adapters) < len(p.all)
 }
 
 // rackInstances counts, for each pool, the most instances that losing one rack would take from those that are awake.

@@ -89,8 +89,10 @@ type site struct {
 	newest   plan.Version
 	// No controller runs until downS, and the hook does not until hookDownS.
 	downS, hookDownS float64
-	hook             *hook.Sequencer
-	stored           hook.Memory
+	// Leaders do not know the traffic while blind is set.
+	blind  bool
+	hook   *hook.Sequencer
+	stored hook.Memory
 	// A command that needs every spare machine is in force until endS.
 	endS      float64
 	shutdowns int
@@ -237,7 +239,7 @@ func (s *site) plan(p *planner) {
 	}
 	ledger := rest.Ledger{Record: p.record, Now: at(s.nowS), Records: !p.standsIn}
 	keep := rest.Keep{Least: reserveHosts, Ample: reserveHosts, Wanted: math.Inf(1), Calm: math.Inf(1)}
-	view := rest.Site{Known: true, LackKW: math.Inf(-1), Lasting: s.mode == rest.Always, SurgeKW: 100}
+	view := rest.Site{Known: !s.blind, LackKW: math.Inf(-1), Lasting: s.mode == rest.Always, SurgeKW: 100}
 	if s.nowS < s.endS {
 		ledger.HeldUntil, view.LackKW = at(s.endS), 100
 	}
@@ -388,12 +390,14 @@ func TestMachinesWakeAtTheirCommandsEndWithEveryControllerDown(t *testing.T) {
 	assert.Zero(t, s.count(isOff))
 }
 
-func TestASiteThatAlwaysRestsWakesWithinMinutesOfLosingItsControllers(t *testing.T) {
-	s := newSite(t, 1, rest.Always)
-	s.play(3000)
-	require.Equal(t, 4, s.shutdowns, "renewals keep the same machines off")
+func TestASiteThatAlwaysRestsWakesWithinMinutesIfNoLeaderSeesItsTraffic(t *testing.T) {
+	for _, fault := range []func(*site){func(s *site) { s.downS = math.Inf(1) }, func(s *site) { s.blind = true }} {
+		s := newSite(t, 1, rest.Always)
+		s.play(3000)
+		require.Equal(t, 4, s.shutdowns, "renewals keep the same machines off")
 
-	s.downS = math.Inf(1)
-	s.play(330)
-	assert.Zero(t, s.count(func(h *host) bool { return h.off }))
+		fault(s)
+		s.play(330)
+		assert.Zero(t, s.count(func(h *host) bool { return h.off }))
+	}
 }

@@ -295,7 +295,7 @@ func (r *round) renewal() time.Time {
 	switch {
 	case heldS > leastS && math.Abs(leftS-heldS) > driftS:
 		return r.ledger.HeldUntil
-	case heldS <= leastS && (leftS <= leastS || leftS > leaseS+driftS):
+	case heldS <= leastS && (leftS <= leastS && r.Known || leftS > leaseS+driftS): // a leader that cannot see the traffic lets rests lapse
 		return r.after(leaseS)
 	default:
 		return time.Time{}

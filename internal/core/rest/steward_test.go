@@ -195,3 +195,13 @@ func TestTheReserve(t *testing.T) {
 	bursty := watch(watch(new(rest.Reserve), 1500, quiet), 200, alone)
 	assert.InDelta(t, 200, bursty.Keep(rest.InCuts, true, 5).Least, 5, "a site whose work has doubled may double again")
 }
+
+func TestAMachineThatIsClearingReturnsAtOnceIfTheReserveGrows(t *testing.T) {
+	r := newRig()
+	r.run(10)
+	require.Equal(t, 35, r.count(rest.Clearing))
+	r.keep(70)
+	r.run(60)
+	assert.Equal(t, 30, r.count(rest.Off))
+	assert.Zero(t, r.count(rest.Waking)+r.count(rest.Clearing))
+}

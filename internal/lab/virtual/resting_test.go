@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
@@ -73,34 +74,58 @@ func TestWithEveryControllerDownMachinesWakeAtTheCommandsEndAndServe(t *testing.
 	assert.Zero(t, report.Rests.LeftOut)
 }
 
-// depthWatcher notes the depth on offer at five minutes, until a time.
-type depthWatcher struct {
+type statusWatcher struct {
 	*planner.Planner
 	untilS float64
-	kw     *float64
+	last   *planner.Status
 }
 
-func (w depthWatcher) Step(nowS float64, order *plan.Order) planner.Decision {
+func (w statusWatcher) Step(nowS float64, order *plan.Order) planner.Decision {
 	made := w.Planner.Step(nowS, order)
 	if nowS < w.untilS {
-		*w.kw = made.Status.AvailableByTime[2].KW
+		*w.last = made.Status
 	}
 	return made
+}
+
+// statusAt plays a scenario with no events, and returns its status at a time.
+func statusAt(t *testing.T, s scenario.Scenario, atS float64) (last planner.Status) {
+	t.Helper()
+	s.DurationS, s.Events = atS, nil
+	watch := func(settings planner.Settings) virtual.Planner {
+		return statusWatcher{planner.New(settings), atS, &last}
+	}
+	_, err := virtual.Run(t.Context(), &s, virtual.Options{Policy: virtual.Policy{NewPlanner: watch}})
+	require.NoError(t, err)
+	return last
+}
+
+func TestASiteThatNeverRestsSaysWhichMachinesCouldAndOffersNone(t *testing.T) {
+	t.Parallel()
+	s := load(t, "limits/rest", restScale)
+	s.RestMachines = "never"
+	status := statusAt(t, *s, 120)
+	assert.Greater(t, len(status.Rest.CouldRest), 10)
+	assert.Less(t, status.AvailableByTime[2].KW, status.Rest.CouldSaveKW)
+	assert.Empty(t, status.Rest.Machines)
+}
+
+func TestAnAutoscalerIsNotToldToRemoveWhatRests(t *testing.T) {
+	t.Parallel()
+	s := load(t, "limits/rest", restScale)
+	s.Fleet.Routers, s.LimitKW = 4, 3400*restScale
+	status := statusAt(t, *s, 240)
+	assert.Less(t, status.PowerKW, s.LimitKW, "a standing ceiling rests machines too")
+	assert.Equal(t, s.Fleet.Large, status.NeededInstances[fleet.Large])
+	assert.Empty(t, status.Silent)
 }
 
 func TestTheDepthOnOfferAtFiveMinutesIsDelivered(t *testing.T) {
 	t.Parallel()
 	for _, hostFactor := range []float64{1, 0.66} {
-		offeredKW := 0.0
 		s := load(t, "limits/rest", restScale)
 		s.Fleet.Routers, s.Facility.HostFactor, s.DurationS = 4, hostFactor, 490
-		quiet := *s
-		quiet.DurationS, quiet.Events = 90, nil
-		watch := func(settings planner.Settings) virtual.Planner {
-			return depthWatcher{planner.New(settings), quiet.DurationS, &offeredKW}
-		}
-		_, err := virtual.Run(t.Context(), &quiet, virtual.Options{Policy: virtual.Policy{NewPlanner: watch}})
-		require.NoError(t, err)
+		offeredKW := statusAt(t, *s, 90).AvailableByTime[2].KW
 		s.Events = deepCut(offeredKW)
 		require.NoError(t, s.Complete())
 		report := play(t, s)
