@@ -37,6 +37,5 @@ func TestACommandsTimelineOutlivesItsLeader(t *testing.T) {
 	assert.Equal(t, leader.Name, got.Leader)
 	output, code := ebbgate(t, "report", "a", "--dir", cluster.Dir)
 	require.Zero(t, code, output)
-	assert.Regexp(t, `(?s)Timeline .*Gates +\d+ had the plan: half after .*Takeover`, output)
-	t.Log(output)
+	assert.Regexp(t, `(?s)Timeline .*Takeover.*Gates +\d+ had the plan: half after `, output)
 }

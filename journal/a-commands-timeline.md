@@ -28,7 +28,7 @@ Our first rule dropped an instance as soon as a plan opened it again. The scorer
 | Dropped once opened | 7.3 / 13.7 / 14.8 | 6.3 / 10.1 / 10.3 |
 | **Dropped once opened and given work** | 6.9 / 13.5 / 14.0 | 7.3 / 14.1 / 16.5 |
 
-The instances that it had lost were the slowest, since the planner prefers to open those that will be busy longest. The sets still differ: the scorer counts those that took nothing after the first second (13), and the timeline all that were closed while the site was shedding (20).
+The instances that it had lost were the slowest. The sets still differ: the scorer counts those that took nothing after the first second (13), and the timeline all that were closed while the site was shedding (20).
 For the same instance they gave 14.0 and 14.1 s, and the same answer. The scorer keeps its own rows, since it may share no logic with the product, and since virtual time has no timeline.
 
 ## Where it is kept

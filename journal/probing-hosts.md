@@ -12,7 +12,7 @@ Each host's drill already watched its own timer, but only for a table that the s
 - **The probe runs in the drill's process.** No node has a part in it, but on a load host it shares that process with the generators. Their pauses are not Ebbgate's either.
 - **An echo carries its host's time,** so the report says how far clocks were off. Records are not corrected by it. A request's hops and the timeline need no two clocks, and a command's arrival is held between its sending and its reply.
 
-The same record has each role's CPU and memory, from `/proc`. The nodes' own metrics lacked the simulators and the generators, which are a third of a drill.
+The same record has each role's CPU and memory, from `/proc`. The nodes' own metrics lacked the simulators and the generators, which are half of a drill's CPU.
 
 ## What a stall may excuse
 

@@ -17,6 +17,9 @@ import (
 // HostFile is all that one host of a drill on separate machines recorded.
 const HostFile = "records.columns"
 
+// olderHostFile is what 0.7.0 and earlier left in its place.
+const olderHostFile = "records.jsonl.gz"
+
 // Host says whose a HostFile is.
 type Host struct {
 	Index   int    `json:"index"`
@@ -72,7 +75,7 @@ func Find(paths ...string) (found []string, err error) {
 	for _, root := range paths {
 		before := len(found)
 		err := filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
-			if err == nil && !entry.IsDir() && (path == root || entry.Name() == HostFile) {
+			if err == nil && !entry.IsDir() && (path == root || entry.Name() == HostFile || entry.Name() == olderHostFile) {
 				found = append(found, path)
 			}
 			return err
