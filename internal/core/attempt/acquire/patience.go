@@ -16,14 +16,18 @@ const (
 	homeShare, shortHomeShare = 0.35, 0.5
 	// While a gate says that room is about to come, a request asks again each awaitedPauseS, for at most awaitedShare of its first token's time.
 	awaitedPauseS, awaitedShare = 0.08, 0.8
+	// A long prompt pauses for awaitedPauseShare of the time that it has left, if that is more. So the nearest to its deadline asks most often.
+	awaitedPauseShare = 0.025
 )
 
 // mayLinger reports whether the request has a first token's time to spend.
 func (s *Search) mayLinger() bool { return s.wants.Purpose == job.FirstRun && !s.job.InGap() }
 
 // mayPause reports whether a new request can pause once more, and have waited for less than mostS in all.
+// Its client's wait at other routers counts, since a repeat's first token is due no later for its router's death.
 func (s *Search) mayPause(mostS float64) bool {
-	return s.mayLinger() && s.job.NowS-s.job.ProgressS+slackPauseS < mostS
+	j := s.job
+	return s.mayLinger() && j.WaitedS+j.NowS-j.ProgressS+slackPauseS < mostS
 }
 
 // earnedS is what so many prompt tokens add to the time for a first token.
