@@ -33,18 +33,42 @@ A grammar bans added tokens, so it is not used with tools or after reasoning. Th
 The bias is no longer cut at 1,024 tokens. Long reasoning passes that number, and 0.10.2 has no such limit. An engine that has one refuses the bias, which is an error like any other refusal.
 Text under a tool parser now has its draws turned down too, which covers requests with both tools and an unknown field.
 
-**A presence penalty inside a tool call is still not exact.** Its parser must see the call whole, so no single draw can be turned down.
+## A presence penalty inside a tool call
+
+A call's parser must see it whole, and hides most of its tokens, so no single draw of the stream can be turned down. With the bias alone, a token that is new inside the call escapes the penalty.
+In our test a model names Rome and then tosses a coin between Rome and Oslo. Under the penalty Rome should come again 27% of the time, and with the bias alone it has its 50%.
 
 | Option | What is wrong |
 |---|---|
 | The engine's penalty alone, as in 0.7.0 | Each earlier token escapes it once |
 | A bias and the engine's penalty | An earlier token has it twice from its second use, which is likely to spoil a path that the call repeats |
-| **A bias alone** | Tokens that are new since the last redraw escape it inside the call. No token is penalized more than was asked |
+| A bias alone, which we kept for a while | As above |
 | An error | Fails Qwen3's usual settings whenever an engine dies between a sentence and the end of its call |
 | Hold the text back | Exact, but such requests never stream their text |
-| Draw the call as a completion, then force it through the parser by a grammar | Exact, but it decodes each call twice, and parsers that go by token ids miss a tag that is spelt out. Not built |
+| Draw the call as a completion, then force it through the parser by a grammar | A grammar bans added tokens, and parsers that go by ids miss a tag that is spelt out. Not built |
+| **Draw the held call again as completions, turning draws down as in text** | The call is decoded twice, in pieces of up to 32 tokens, and something must then read it |
 
-On real vLLM, three common sets of settings with tools and reasoning survive a break after every event (`TestOrdinarySampledChatSurvivesAMoveAnywhere`).
+The gate already read raw calls in JSON and Python, for [spoilt streams](checking-streamed-calls.md). The text of the new draw comes from `/detokenize`, which drops the space before a sign in some tokenizers. So it is trusted only if it gives the same ids again, or if a probe keeps its spaces.
+
+For other syntaxes we first kept the streamed call if the chat template rendered it as the very ids of the new draw. That needs two draws to agree, and a template that writes calls as the model does: on real vLLM with `qwen3_coder` and our test's template, 6 of 15 moved answers failed.
+Now the engine is asked once more, greedily and with `allowed_token_ids` set to the draw's own, and its parser's reading counts only if the ids come out the same. None of the 15 fails, nor any of 15 each with `hermes` (under two reasoning parsers), `mistral` and `deepseek_v31`.
+That model is dictated. A real one will not repeat a long call in such a syntax if it once took a less likely token that is elsewhere in the call too, and then the answer ends in an error. How often was not measured.
+
+Two things are not exact. Whether a call comes at all is decided by the first draw, and the second is tried up to three times for one. And a field that Ebbgate does not know is passed to the completions, which may not read it.
+
+On real vLLM, four common sets of settings with tools and reasoning survive a break after every event (`TestOrdinarySampledChatSurvivesAMoveAnywhere`).
+
+## Hidden reasoning
+
+With `include_reasoning: false` the gate dropped the reasoning, so after one engine's death the next model went on from the text alone. An error would have failed every such answer that moved.
+
+| Option | What is wrong |
+|---|---|
+| Hold the text back | Such requests never stream |
+| Send the router each piece of reasoning, with no event | A move could go on inside the reasoning, but each hidden token would cost a message. Not built |
+| **Send it once, with the first text** | Until then a move starts afresh, which the client cannot see |
+
+The router's text already had a place for reasoning, and the mark its checksum, so no message changed. Replays leave it out. An answer that is handed to another gate is stripped of it, since a gate of 0.7.0 would replay it.
 
 ## What it costs
 
@@ -56,9 +80,11 @@ These moves ended with a changed answer, and now end in an error. Each needs a s
 | vLLM | An image, with reasoning, or with tools and a presence penalty |
 | vLLM | A penalty with tools or reasoning, if the engine refuses the bias, as under speculative decoding. The same for a presence penalty with no prefix cache, after a worker or past 6,000 tokens |
 | vLLM | Reasoning, and a stop string that may end inside a special token: see below |
+| vLLM | A presence penalty and a tool call whose second draw cannot be read, as above |
+| Any | Hidden reasoning, if the router fails too |
 | Any | Reasoning that the template drops. With no tokenizer, any reasoning whose count differs |
 
-Reasoning that the gate never had, because the request hid it or the client came back without it, is still left out of a sampled continuation.
+Reasoning that a client leaves out of its resume is still left out of a sampled continuation (WA3). That takes two failures, and the manual has always let such a client go on, so an error would break programs that follow it.
 
 ## A stop string's lag
 

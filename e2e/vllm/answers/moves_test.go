@@ -192,6 +192,7 @@ func TestOrdinarySampledChatSurvivesAMoveAnywhere(t *testing.T) {
 		{Sampling: members{"temperature": 0.6, "top_p": 0.95, "top_k": 20}, Stop: []string{"Observation:"}},
 		{Sampling: members{"temperature": 0.7, "top_p": 0.8, "presence_penalty": 1.5, "repetition_penalty": 1.05}},
 		{Sampling: members{"temperature": 0.7, "presence_penalty": 1.5, "frequency_penalty": 0.3, "enable_thinking": true}},
+		{Sampling: members{"temperature": 0.7, "include_reasoning": false}},
 	} {
 		q.API, q.Stream, q.Thinks, q.Tools = chatAPI, true, true, true
 		q.Script = vllm.Say("<think>\nOf "+digits+".\n</think>\n\nIt is "+digits+", and the value is the value of it.\n", tagged(arguments[0]))

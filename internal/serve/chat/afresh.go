@@ -118,8 +118,8 @@ func (a *Answer) lacksTags() bool {
 	return a.suitsIDs() && a.knowsReasoning() && a.settings.Tokenizer.Close.Text == "" && !a.settings.Seam.Reasoning
 }
 
-// checkGiven compares the ids of the client's output with those that the engine made. Reasoning that the gate lacks
-// is left out knowingly, unless the client has asked for a greedy answer.
+// checkGiven compares the ids of the client's output with those that the engine made. Reasoning that a client has left
+// out of its resume is left out knowingly, unless the client has asked for a greedy answer.
 func (a *Answer) checkGiven(given idSums) error {
 	if a.at.thought() && !a.knowsReasoning() && !a.request.greedy() {
 		given.thought = a.at.ids.thought

@@ -200,6 +200,9 @@ func NewAnswer(request *Request, settings Settings, from Progress) (_ *Answer, r
 	if a.changesTags() || a.lostCharacters() {
 		a.loss = losesRule
 	}
+	if a.lostHiddenReasoning() {
+		a.loss, a.inexact = losesRule, errLostReasoning
+	}
 	a.sampled = from.Started() && request.samples && !a.needsRepeat()
 	a.beginFirstCall()
 	return a, nil
@@ -346,7 +349,7 @@ func (a *Answer) pass(c *chunk) {
 			a.finish(item.index)
 		}
 	}
-	if a.request.hidesReasoning && c.hideReasoning() {
+	if a.request.hidesReasoning && a.hide(c) {
 		return
 	}
 	if a.request.Stream {

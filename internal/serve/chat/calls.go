@@ -46,6 +46,7 @@ type call struct {
 	callCheck
 	stoppedCalls
 	penalties
+	hidden hiddenReasoning
 	// textless are tags that wait for the output that follows them.
 	textless []unshownToken
 	steps    steps

@@ -62,11 +62,16 @@ type client struct {
 	t      *testing.T
 	ids    []string
 	events []string
+	// routed is the text that its router has, at mark.
+	routed, mark []byte
 }
 
 func (c *client) take(out chat.Output, err error) {
 	c.t.Helper()
 	require.NoError(c.t, err)
+	if len(out.Mark) > 0 {
+		c.routed, c.mark = chat.AppendText(c.routed, c.mark, out), slices.Clone(out.Mark)
+	}
 	for reader := sse.NewReader(bytes.NewReader(out.Bytes)); ; {
 		event, err := reader.Next()
 		if err != nil {
@@ -124,6 +129,14 @@ func (c *client) progress() chat.Progress {
 	}
 	whole, _ := c.read()
 	progress, err := chat.ParseProgress(c.ids[len(c.ids)-1], c.reasoning()+whole.Choices[0].Message.Content)
+	require.Nil(c.t, err)
+	return progress
+}
+
+// atRouter is the progress that a router which has stayed up gives the next gate.
+func (c *client) atRouter() chat.Progress {
+	c.t.Helper()
+	progress, err := chat.ParseProgress(string(c.mark), string(c.routed))
 	require.Nil(c.t, err)
 	return progress
 }

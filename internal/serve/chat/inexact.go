@@ -51,7 +51,7 @@ func (a *Answer) lacksTokenizer(told *Error) bool {
 func (a *Answer) allowsOtherTokens() bool { return a.differed || !a.request.greedy() }
 
 // checkMessageLength ends a call whose prompt is not as long as the first engine's and the output so far. A template has then dropped
-// or added something, or the stream had left tokens out. Reasoning that the gate lacks is left out knowingly, unless the answer is greedy.
+// or added something, or the stream had left tokens out. Reasoning that a client has left out of its resume is left out knowingly, unless the answer is greedy.
 func (a *Answer) checkMessageLength(c *chunk) error {
 	if c.promptTokens == 0 || a.enginePrompt > 0 || a.origin.PromptTokens == 0 || a.onTrial || a.tokensHere > 0 {
 		return nil

@@ -94,26 +94,58 @@ func TestAPenaltyThatNoMessageKeepsIsKeptByAGrammarOrEndsTheAnswer(t *testing.T)
 	}
 }
 
+const (
+	hidesReasoning = `,"include_reasoning":false`
+	reasonedScript = openThink + "Perhaps seven" + closeThink + "\nIt is the value of it and no more."
+)
+
 func TestASampledAnswerNeverGoesOnWithoutItsHiddenReasoning(t *testing.T) {
-	engine := vllm{reasoning: "qwen3", script: tokenize(openThink + "Perhaps seven" + closeThink + "It is the value of it and no more.")}
-	c, second, _ := engine.move(t, body(streamed+sampled+`,"include_reasoning":false`), 8)
-	require.NotEmpty(t, c.progress().Text)
-	require.Positive(t, c.progress().ReasoningTokens)
-	require.True(t, engine.run(c, second, 100))
-	prompt := strings.Join(engine.prompts[len(engine.prompts)-1], "")
-	knownbug.Expect(t, "WA3", func(t knownbug.T) {
-		assert.Equal(t, strings.Contains(prompt, "It is"), strings.Contains(prompt, "Perhaps seven"), "the model got its text without its reasoning: %q", prompt)
-	})
+	for _, members := range []string{sampled, sampled + offersTool, sampled + `,"logprobs":true`, ""} {
+		request := parse(t, body(streamed+hidesReasoning+members))
+		for events := range len(tokenize(reasonedScript)) {
+			engine, c := vllm{reasoning: "qwen3", tools: "hermes", script: tokenize(reasonedScript)}, &client{t: t}
+			var last *chat.Answer
+			for _, left := range []int{events, 3, -1} {
+				last, _ = chat.NewAnswer(request, engine.settings(), c.atRouter())
+				hadText := strings.Contains(c.progress().Text, "It")
+				ended := engine.run(c, last, left)
+				if prompt := strings.Join(engine.prompts[len(engine.prompts)-1], ""); hadText {
+					require.Contains(t, prompt, "Perhaps seven"+closeThink+"\nIt", "%s, broken after %d", members, events)
+				}
+				if ended {
+					break
+				}
+			}
+			c.take(last.End())
+			c.requireText("\nIt is the value of it and no more.", int64(len(engine.prompts[0])), int64(len(engine.script)+1))
+			unpacked, err := last.Pack().Unpack()
+			require.NoError(t, err)
+			last.Trim()
+			c.take(last.Replay(chat.Progress{}))
+			c.take(unpacked.Replay(chat.Progress{}))
+			require.NotRegexp(t, "Perhap|seven|"+chat.RestartField, strings.Join(c.events, ""), "no event has it, nor does a replay")
+		}
+	}
 }
 
-// The gate turns down no draw inside a call, so only the engine could penalize a token that is new there.
-func TestAPresencePenaltyCoversTheNewTokensOfAToolCallAfterAMove(t *testing.T) {
-	engine := vllm{tools: "hermes"}
-	c, second := movePenalized(t, &engine, offersTool)
-	_, _ = c.play(second, `{"choices":[{"index":0,"text":"`+openCall+`"}]}`)
-	engine.lookUp(c, second)
-	require.Equal(t, chat.Chat.Path(), second.Path(), "the parser has taken over")
+func TestAnAnswerWhoseHiddenReasoningIsLostEndsInAnError(t *testing.T) {
+	engine := vllm{reasoning: "qwen3", script: tokenize(reasonedScript)}
+	c, second, _ := engine.move(t, body(streamed+sampled+hidesReasoning), 8) // from what its client has
+	require.NotEmpty(t, c.progress().Text)
+	c.requireOnlyARepeat(second, "reasoning, which the request hid")
+}
+
+func TestASampledAnswerNeverGoesOnWithoutReasoningThatItsClientLeftOut(t *testing.T) {
+	engine, c := vllm{reasoning: "qwen3", script: tokenize(reasonedScript)}, &client{t: t}
+	request := parse(t, body(streamed+sampled))
+	first, _ := chat.NewAnswer(request, engine.settings(), chat.Progress{})
+	require.False(t, engine.run(c, first, 8))
+	from := c.progress()
+	from.Text = strings.TrimPrefix(from.Text, c.reasoning())
+	second, _ := chat.NewAnswer(request, engine.settings(), from)
+	require.True(t, engine.run(c, second, -1))
+	prompt := strings.Join(engine.prompts[len(engine.prompts)-1], "")
 	knownbug.Expect(t, "WA3", func(t knownbug.T) {
-		assert.InDelta(t, 0.5, gjson.GetBytes(second.EngineBody(), "presence_penalty").Num, 0)
+		assert.Equal(t, strings.Contains(prompt, "It"), strings.Contains(prompt, "Perhaps seven"), "the model got its text without its reasoning: %q", prompt)
 	})
 }

@@ -7,8 +7,10 @@ type Packed struct {
 	Endpoint                   Endpoint
 	Stream, Detailed, EventIDs bool
 	IncludeUsage, RunningUsage bool
-	Origin                     Origin
-	Tokens, PromptTokens       int
+	// HidesReasoning is set if its client must not get any. It then has none, since an earlier release would replay it.
+	HidesReasoning       bool `cbor:",omitempty"`
+	Origin               Origin
+	Tokens, PromptTokens int
 	// From and At are the marks of where its Events begin, and of its last event before the tail. Either may be empty.
 	From, At                    []byte
 	Head, Reasoning, Text, Body []byte
@@ -24,7 +26,7 @@ func (a *Answer) Trim() (bytes int) {
 	r := a.request
 	*a = Answer{
 		request: &Request{
-			Endpoint: r.Endpoint, Stream: r.Stream, detailed: r.detailed,
+			Endpoint: r.Endpoint, Stream: r.Stream, detailed: r.detailed, hidesReasoning: r.hidesReasoning,
 			IncludeUsage: r.IncludeUsage, runningUsage: r.runningUsage, PromptTokens: r.PromptTokens,
 		},
 		settings: Settings{EventIDs: a.settings.EventIDs, Handle: a.settings.Handle},
@@ -56,12 +58,17 @@ func (a *Answer) Pack() *Packed {
 		}
 		return packed
 	}
-	return &Packed{
-		Endpoint: a.request.Endpoint, Stream: a.request.Stream, Detailed: a.request.detailed, EventIDs: a.settings.EventIDs,
+	packed := &Packed{
+		HidesReasoning: a.request.hidesReasoning,
+		Endpoint:       a.request.Endpoint, Stream: a.request.Stream, Detailed: a.request.detailed, EventIDs: a.settings.EventIDs,
 		IncludeUsage: a.request.IncludeUsage, RunningUsage: a.request.runningUsage, PromptTokens: a.PromptTokens(),
 		Origin: a.origin, Tokens: a.Tokens(), From: mark(a.eventsFrom()), At: mark(a.at),
 		Head: a.head, Reasoning: a.reasoning, Text: a.text, Body: a.body, Events: pack(a.events), Tail: pack(a.tail[:a.released]),
 	}
+	if packed.HidesReasoning {
+		packed.Reasoning = nil
+	}
+	return packed
 }
 
 // Bytes is about the size of the answer.
@@ -92,7 +99,7 @@ func (p *Packed) Unpack() (a *Answer, err error) {
 	}
 	a = &Answer{
 		request: &Request{
-			Endpoint: p.Endpoint, Stream: p.Stream, detailed: p.Detailed,
+			Endpoint: p.Endpoint, Stream: p.Stream, detailed: p.Detailed, hidesReasoning: p.HidesReasoning,
 			IncludeUsage: p.IncludeUsage, runningUsage: p.RunningUsage, PromptTokens: p.PromptTokens,
 		},
 		settings: Settings{EventIDs: p.EventIDs},

@@ -56,7 +56,7 @@ func (a *Answer) planPresence() {
 	}
 }
 
-// checkPresence takes each step of a call from ids. No draw is turned down inside a tool call, which its parser must see whole,
+// checkPresence takes each step of a call from ids. No draw is turned down inside a tool call, which redraw.go sees to,
 // or while the model writes an overlap again.
 func (a *Answer) checkPresence(c *chunk) error {
 	if a.firstMade == nil || !view(a.chunkIDs).IsArray() {

@@ -198,6 +198,9 @@ func (a *Answer) replayText(from Position) error {
 // missedReasoning returns the reasoning that a client lacks. If its own is of another run, it must first be told to start again.
 // An answer that was continued without its reasoning can serve only a client that has that part already.
 func (a *Answer) missedReasoning(from Position) (missed string, restarts bool, err error) {
+	if a.request.hidesReasoning {
+		return "", false, nil
+	}
 	lostBytes := a.at.ReasoningBytes - len(a.reasoning)
 	if had := from.ReasoningBytes - lostBytes; had >= 0 && had <= len(a.reasoning) && checksum(from.ReasoningSum, a.reasoning[had:]) == a.at.ReasoningSum {
 		return string(a.reasoning[had:]), false, nil

@@ -365,6 +365,15 @@ func extendsCall(whole, start toolCall) bool {
 
 // replaceCalls settles a choice with the calls that its model wrote, and any text before them.
 func (a *Answer) replaceCalls(w *witness, calls toolCalls, text string) {
+	if a.owesPresence(w, calls) {
+		a.redrawCalls(w, calls, text, mostRedraws)
+	} else {
+		a.takeCalls(w, calls, text)
+	}
+}
+
+// takeCalls is replaceCalls for calls that owe no penalty.
+func (a *Answer) takeCalls(w *witness, calls toolCalls, text string) {
 	streamed := a.streamedCalls(w)
 	a.dropTagsBetweenCalls(w)
 	if a.trimsStops && a.putBeforeCalls(w, text) {

@@ -21,7 +21,7 @@ func moved(t *testing.T, seam chat.Seam, members string, chunks ...string) (*cha
 	t.Helper()
 	request, c := parse(t, body(streamed+members)), &client{t: t}
 	c.feed(start(t, request, chat.Progress{}), append([]string{counted(role, 5, 0)}, chunks...)...)
-	return startOn(t, seam, request, c.progress()), c
+	return startOn(t, seam, request, c.atRouter()), c
 }
 
 // play is one call to an engine. It returns what Next does.

@@ -79,11 +79,11 @@ func TestAnAnswerWithToolsGoesOnAtOnceOnlyIfItsHeaderWasAFinalMessages(t *testin
 		request, c := parse(t, body(streamed+offersTool+test.members)), &client{t: t}
 		c.feed(startOn(t, seam, request, chat.Progress{}), counted(role, 5, 1), counted(thought("Hm"), 5, 4),
 			counted(thought(test.lastThought), 5, test.thoughtAt), counted(text("One"), 5, test.textAt), counted(text(" two"), 5, test.textAt+1))
-		next := startOn(t, seam, request, c.progress())
+		next := startOn(t, seam, request, c.atRouter())
 		require.Equal(t, test.continued, gjson.GetBytes(next.EngineBody(), "continue_final_message").Bool(), name)
 		if test.continued {
 			c.feed(next, text(" two"), text(" three"))
-			assert.Contains(t, string(startOn(t, seam, request, c.progress()).EngineBody()), "continue_final_message", "so it does again")
+			assert.Contains(t, string(startOn(t, seam, request, c.atRouter()).EngineBody()), "continue_final_message", "so it does again")
 		}
 	}
 }

@@ -36,7 +36,10 @@ type event struct {
 	at   Position
 }
 
-func (a *Answer) streamsTail() bool { return a.request.Stream && a.settings.StreamUnsafe }
+// streamsTail is false while the gate applies a presence penalty, since any tool call must then be drawn again.
+func (a *Answer) streamsTail() bool {
+	return a.request.Stream && a.settings.StreamUnsafe && a.firstMade == nil
+}
 
 // send passes a chunk to the client, or holds it back.
 func (a *Answer) send(c *chunk) {
@@ -116,7 +119,7 @@ func (a *Answer) streams(c *chunk, first *item) bool {
 
 func (a *Answer) restartReasoning() {
 	var notice []byte
-	if a.at.ReasoningBytes > 0 {
+	if a.at.ReasoningBytes > 0 && !a.request.hidesReasoning {
 		notice = restartMember
 	}
 	a.restarting, a.reasoning = false, nil
@@ -133,14 +136,9 @@ func (a *Answer) sendText(data []byte, first *item) {
 	}
 	a.wordless = nil
 	if first.reasoning != "" {
-		a.at.named = first.named
-		start := len(a.reasoning)
-		a.reasoning = append(a.reasoning, first.reasoning...)
-		a.at.ReasoningBytes += len(first.reasoning)
-		a.at.ReasoningSum = checksum(a.at.ReasoningSum, a.reasoning[start:])
-		if len(a.text) == 0 { // ParseProgress finds the content at the end
-			a.out.Text = append(a.out.Text, first.reasoning...)
-		}
+		a.addReasoning(first.reasoning, first.named)
+	} else if first.content != "" {
+		a.passHidden()
 	}
 	start := len(a.text)
 	a.text = append(a.text, first.content...)
@@ -154,6 +152,17 @@ func (a *Answer) sendText(data []byte, first *item) {
 	a.at.TextBytes, a.at.Sum = len(a.text), checksum(a.at.Sum, a.text[start:])
 	a.keptBytes += len(first.reasoning) + len(first.content)
 	a.sendEvent(data)
+}
+
+func (a *Answer) addReasoning(reasoning string, named [2]bool) {
+	a.at.named = named
+	start := len(a.reasoning)
+	a.reasoning = append(a.reasoning, reasoning...)
+	a.at.ReasoningBytes += len(reasoning)
+	a.at.ReasoningSum = checksum(a.at.ReasoningSum, a.reasoning[start:])
+	if len(a.text) == 0 { // ParseProgress finds the content at the end
+		a.out.Text = append(a.out.Text, reasoning...)
+	}
 }
 
 func (a *Answer) sendEvent(data []byte) {

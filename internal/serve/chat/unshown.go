@@ -58,7 +58,7 @@ func (a *Answer) noteUnshown(first *item) {
 		}
 		token := unshownToken{'t', len(a.text) + len(a.steps.held), int(id.Int())}
 		if token.bytes == 0 && a.madeIDs.thought == 0 && (first.reasoning != "" || a.reasoningTokens() > 0) {
-			token.part, token.bytes = 'r', len(a.reasoning)
+			token.part, token.bytes = 'r', len(a.reasoning)+len(a.hidden.text)
 		}
 		switch {
 		case place == 1, text == "":

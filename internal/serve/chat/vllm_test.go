@@ -60,6 +60,8 @@ type vllm struct {
 	opensByID bool
 	// callOpening comes before a call in the template, and endTag ends a message there.
 	callOpening, endTag string
+	// onRequest, if set, sees each request before it is served.
+	onRequest func(gjson.Result)
 	// replies counts the calls that were not streamed.
 	replies int
 	// prompts are those of the streams.
@@ -156,6 +158,9 @@ func (v *vllm) prompt(request gjson.Result) (tokens []string) {
 
 // serve returns the events of a stream, or one body.
 func (v *vllm) serve(path string, request gjson.Result) ([]string, error) {
+	if v.onRequest != nil {
+		v.onRequest(request)
+	}
 	prompt := v.prompt(request)
 	var reply any
 	switch {
