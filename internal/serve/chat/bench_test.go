@@ -144,3 +144,15 @@ func BenchmarkEmbeddings(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkShortPrompt is what this package does with a short request at a router and at a gate together.
+func BenchmarkShortPrompt(b *testing.B) {
+	text := []byte(`{"model":"large","stream":false,"max_tokens":4,"messages":[{"role":"user","content":"` + strings.Repeat(`some words\n`, 50) + `"}]}`)
+	b.ReportAllocs()
+	for b.Loop() {
+		parsed, _ := chat.Parse(text)
+		request, _ := chat.Chat.ParseAgain(parsed.Body, parsed.Summary)
+		request.ScopeNames("key")
+		start(b, request, chat.Progress{}).EngineBody()
+	}
+}

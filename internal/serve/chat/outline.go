@@ -150,6 +150,8 @@ func (o *outline) decode(at int) (end int, valid bool) {
 	n, out := len(out), out[:cap(out)]
 	var padded [2 * blockBytes]byte
 	for at < len(text) {
+		read, written := unescapeQuickly(out[n:], text[at:])
+		at, n = at+read, n+written
 		// A block can be read from anywhere in the first half of the window. Zeros after the text's end are no valid string.
 		window := &padded
 		if at+len(padded) <= len(text) {
