@@ -10,8 +10,12 @@ import (
 // reader. So it is copied once, and its reader is woken once.
 
 func (l *link) readLarge(reader *bufio.Reader, s *Stream, count int) error {
-	data := make([]byte, count)
-	for filled := 0; filled < count; {
+	// The message that announces a prompt is often still unread, so room is left to put it in front.
+	s.mu.Lock()
+	room := min(s.unread.Len(), maxCopiedBytes)
+	s.mu.Unlock()
+	data := make([]byte, room+count)
+	for filled := room; filled < len(data); {
 		n, err := reader.Read(data[filled:])
 		if err != nil {
 			return err
@@ -25,10 +29,12 @@ func (l *link) readLarge(reader *bufio.Reader, s *Stream, count int) error {
 		case s.closed:
 		case s.unread.Len()+count > s.windowBytes+s.advancedBytes:
 			err = errProtocol
-		case s.unread.Len() == 0:
+		case s.unread.Len() <= room:
+			data = data[room-s.unread.Len():]
+			copy(data, s.unread.Bytes())
 			s.unread = *bytes.NewBuffer(data)
 		default:
-			s.unread.Write(data)
+			s.unread.Write(data[room:])
 		}
 	})
 	return err
