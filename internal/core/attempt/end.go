@@ -66,6 +66,8 @@ func (r *Request) refuse() {
 		r.end(j.Refusal(wire.Busy, fleet.RefusedNetwork, wire.NetworkSlow, "this router's network is too slow or congested to answer in time: use another"))
 	case limit == fleet.RefusedPrefill && r.record.HeldUpByTable():
 		r.end(r.record.RefusalForLateTable())
+	case limit == fleet.RefusedBusy && r.search.ComesTooLate():
+		r.end(j.Refusal(wire.Overloaded, limit, wire.NoRoom, "busy routers have kept this request too long for any instance to meet its latency target"))
 	case limit.Overload():
 		r.end(j.Refusal(wire.Overloaded, limit, wire.NoRoom, "no instance of this model has room to meet its latency target (limit: "+limit.String()+")"))
 	default:

@@ -8,7 +8,9 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/attempt/acquire"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/local"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/place"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
@@ -70,7 +72,7 @@ func TestASilentGateCostsOneRoundAndIsThenPinged(t *testing.T) {
 	s.reply(r, fleet.Admitted)
 	require.Equal(t, streaming, r.State)
 	assert.Less(t, s.nowS-fromS, reach.PromptS/5)
-	assert.Equal(t, acquire.Cost{Rounds: 2, Proposals: 3}, r.Status().Search)
+	assert.Equal(t, acquire.Cost{Rounds: 2, Proposals: 2}, r.Status().Search)
 	assert.Zero(t, s.Reach.Down(), "one round's silence proves nothing")
 	assert.Equal(t, []reach.Gate{silent}, s.Reach.Tick())
 }
@@ -100,5 +102,50 @@ func TestNoLastResortIsAskedAndNoRequestRefusedWhileAGateMayStillAccept(t *testi
 	}
 	require.Equal(t, []*proposal{slow}, r.open)
 	r.Replied(s.nowS, &wire.Reply{Run: 9, Model: big})
+	assert.Equal(t, streaming, r.State)
+}
+
+func TestALossyGateIsPassedOverWithoutWideningAnyRound(t *testing.T) {
+	s := newSite(200, 1)
+	for range 100 {
+		s.nowS += 10
+		r := s.begin(attempt.Spec{PromptTokens: 100})
+		r.Replied(s.nowS, &wire.Reply{Model: big, Loss: reach.LossReport{Gate: true}})
+		s.reply(r, fleet.Admitted)
+		require.Equal(t, acquire.Cost{Rounds: 2, Proposals: 2}, r.Status().Search)
+	}
+}
+
+// stalling is a router whose awake clock has missed stalledS.
+type stalling struct {
+	*site
+	stalledS float64
+}
+
+func (s *stalling) AwakeS() float64 { return s.nowS - s.stalledS }
+
+func TestAReplyIsPassedOverIfItsGateLagsButNotIfItsRouterStalled(t *testing.T) {
+	for stalledS, want := range map[float64]state{0: proposing, 0.14: streaming} {
+		s := &stalling{site: newSite(200, 1)}
+		s.Senses = s
+		r := s.begin(attempt.Spec{PromptTokens: 100})
+		s.nowS, s.stalledS = s.nowS+0.145, stalledS
+		s.reply(r, fleet.Admitted)
+		assert.Equal(t, want, r.State, "after a stall of %g s", stalledS)
+	}
+}
+
+// homePlacer offers one instance, as the home of a long context.
+type homePlacer struct{ onePlacer }
+
+func (p *homePlacer) Begin(float64, place.Request) local.Search { return p }
+func (p *homePlacer) Next(float64) (place.Candidate, bool) {
+	return place.Candidate{Member: p.member, Home: true, Keep: true}, true
+}
+
+func TestALongContextStaysAtAHomeThatLosesPackets(t *testing.T) {
+	s := newSite(3, 1)
+	r := s.begin(attempt.Spec{PromptTokens: 100, Placer: &homePlacer{onePlacer{member: &s.roster.Members[0]}}})
+	r.Replied(s.nowS, &wire.Reply{Model: big, Loss: reach.LossReport{Gate: true}})
 	assert.Equal(t, streaming, r.State)
 }

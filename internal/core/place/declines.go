@@ -20,20 +20,23 @@ type declinesByKind struct {
 	noticed declines
 }
 
-// count takes an outcome. The share may be nil.
-func (d *declines) count(refusal fleet.Refusal) {
-	if d == nil {
+// countOutcome takes the outcome of a candidate's proposal. A gate that is down, slow or lossy says nothing of its lane's room.
+func (s *Search) countOutcome(candidate *Candidate, refusal fleet.Refusal) {
+	if refusal == fleet.RefusedDown || refusal == fleet.RefusedBusy {
 		return
 	}
-	*d -= *d / declineMemory
-	if refusal != fleet.Admitted {
-		*d += 1.0 / declineMemory
+	declined := refusal != fleet.Admitted
+	s.declined = s.declined || declined
+	if share := candidate.declines; share != nil {
+		if *share -= *share / declineMemory; declined {
+			*share += 1.0 / declineMemory
+		}
 	}
 }
 
-// foreseeDecline tells a candidate of a first round how likely it is to be declined, and where to count its reply.
+// foreseeDecline tells a candidate that is drawn before any decline how likely it is to be declined, and where to count its reply.
 func (s *Search) foreseeDecline(nowS float64, chosen *instance, candidate *Candidate) {
-	if s.heard || candidate.Home {
+	if s.declined || candidate.Home {
 		return
 	}
 	switch shares := &s.pool.declines; {

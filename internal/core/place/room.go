@@ -66,6 +66,8 @@ func (s *Search) lacksRoom(nowS float64, i *instance) bool {
 	switch {
 	case shortTokens <= 0, from < fromOpening, from == fromAvoided:
 		return false
+	case from == fromOpening && s.context.openingShare > 0: // its group has probably cached much of it
+		return s.placer.roomTokens(nowS, i) < 1
 	case from == fromLastResort && s.last.proposals <= len(blindWindows):
 		return false
 	case from == fromLastResort && s.last.proposals > mostLastResorts, from <= fromOverflow && !s.doubtsRooms:

@@ -185,9 +185,9 @@ type Search struct {
 	beganS, hurriedS float64
 	overflowed       position
 	last             lastResorts
-	// unansweredS is when its latest proposal that timed out left, or 0. heard is set once any has had its outcome.
+	// unansweredS is when its latest proposal that timed out left, or 0. declined is set once any has been declined.
 	unansweredS float64
-	heard       bool
+	declined    bool
 	// afarDrawn counts its proposals from afar.
 	afarDrawn int
 	// counted is set once the request is in the placer's demand.
@@ -543,8 +543,8 @@ func (s *Search) asked(candidate *Candidate) *instance {
 // A gate that did not answer is RefusedDown.
 func (s *Search) Heard(nowS float64, candidate Candidate, refusal fleet.Refusal, load plan.Load) {
 	asked := s.asked(&candidate)
-	asked.heard, asked.heardAtS, s.heard = load, nowS, true
-	candidate.declines.count(refusal)
+	asked.heard, asked.heardAtS = load, nowS
+	s.countOutcome(&candidate, refusal)
 	if refusal != fleet.RefusedDown {
 		asked.gate.repliedS = nowS
 	} else if nowS-candidate.askedS > timedOutS {

@@ -47,7 +47,7 @@ func (s *Search) beginPass(leastWaitS float64) Result {
 	}
 	s.pass = pass{candidates: placer.Begin(j.NowS, request), leastWaitS: leastWaitS, waitsForHome: request.WaitsForHome, pressed: j.Pressed()}
 	if s.cost.Declines > 0 && !s.committed { // it asks again for room that it knows to be scarce
-		s.pass.round = round{number: 1, width: retryWidth / 2, declined: true}
+		s.pass.round = round{width: retryWidth / 2, declined: true}
 	}
 	s.pass.proposal = wire.Proposal{Proposal: proposal, Adapter: j.Adapter, Reasoned: j.Progress.Reasoned}
 	if s.phase != seekingWorker { // nobody comes back to a worker's run
@@ -110,12 +110,12 @@ func (s *Search) Replied(id action.ProposalID, reply *wire.Reply) Result {
 	at := s.find(id)
 	a := &s.open[at]
 	if passedOver := s.hear(a, reply); passedOver || reply.Refusal != fleet.Admitted {
-		s.pass.round.declined = true
 		s.close(at)
 	} else {
 		a.room = reservation{held: true, wakes: reply.Wakes, run: reply.Run, model: reply.Model, handoverS: reply.HandoverS}
 	}
 	if reply.Refusal != fleet.Admitted {
+		s.pass.round.declined = true
 		s.count(func(c *Cost) { c.Declines++ })
 	}
 	return s.settle()
@@ -126,7 +126,8 @@ func (s *Search) hear(a *ask, reply *wire.Reply) (passOver bool) {
 	site, nowS, gate := s.job.Site, s.job.NowS, a.gate()
 	site.Reach.Answered(gate, nowS-a.sentS)
 	s.pass.roomKept = s.pass.roomKept || reply.Awaited
-	if site.Reach.Lags(nowS - a.sentS) {
+	lags := site.Reach.Lags(site.Senses.AwakeS() - a.sentAwakeS) // this router's own stall is no fault of the gate's
+	if lags {
 		site.Placer.Suspect(nowS, gate.Name)
 	}
 	site.Placer.SetRoom(nowS, prefix.Place{Gate: gate.Name, Index: a.candidate.Index}, reply.RoomTokens, reply.Notice)
@@ -146,8 +147,9 @@ func (s *Search) hear(a *ask, reply *wire.Reply) (passOver bool) {
 		s.pass.downProposals = 0 // the instance works, so the controllers may be the ones that are cut off
 	}
 	// A commit or a token that is lost twice is late, and so is one on a path that is much slower than admission allowed for.
-	worse := site.Reach.Told(gate, reply.Loss) || site.Reach.Lags(nowS-a.sentS)
-	if passOver = worse && reply.Refusal == fleet.Admitted && !s.job.Accepted() && s.lossy.passOver(); passOver {
+	// A long context would lose far more by leaving its home.
+	worse, stays := site.Reach.Told(gate, reply.Loss) || lags, a.candidate.Home && a.candidate.Keep
+	if passOver = worse && !stays && reply.Refusal == fleet.Admitted && !s.job.Accepted() && s.lossy.passOver(); passOver {
 		heard = fleet.RefusedBusy
 	}
 	s.pass.candidates.Heard(nowS, a.candidate, heard, reply.Load)

@@ -42,9 +42,9 @@ func (s *Search) spareS() float64 {
 	return s.nextTokenLeftS() - emptyS - readingShare*s.earnedS(s.job.PromptTokens)
 }
 
-// comesTooLate reports whether busy routers have kept a new request so long that not even an empty instance would serve it on time.
+// ComesTooLate reports whether busy routers have kept a new request so long that not even an empty instance would serve it on time.
 // All of its client's wait counts here, though gates are told of only a part.
-func (s *Search) comesTooLate() bool {
+func (s *Search) ComesTooLate() bool {
 	j := s.job
 	turnedAway := j.WaitedS > 0 && !j.Accepted() && !j.ClaimsEarlierTry() && !j.IsGuest()
 	return turnedAway && s.spareS() < j.UnreadS

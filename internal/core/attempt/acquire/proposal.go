@@ -102,7 +102,7 @@ func (s *Search) send(a *ask) {
 		proposal.Braced = candidate.Braced
 	}
 	wait, awakeS := s.wait(a), j.Site.Senses.AwakeS()
-	a.id, a.sentS, a.firstLeftS = s.lastID, j.NowS, proposal.FirstLeftS
+	a.id, a.sentS, a.sentAwakeS, a.firstLeftS = s.lastID, j.NowS, awakeS, proposal.FirstLeftS
 	a.leastS, a.mostS = awakeS+wait.LeastS, awakeS+max(wait.LeastS, wait.MostS)
 }
 

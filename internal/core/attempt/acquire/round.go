@@ -23,8 +23,8 @@ const (
 	laterWidth, mostOpen = 3, 12
 	// A new request that searches again begins with retryWidth, which covers the first of its last resorts.
 	retryWidth = 4
-	// Silence does not show that instances are full, and more messages could lengthen it. So a round that follows
-	// only silence has silentWidth, and lasts twice as long as the last.
+	// Silence does not show that instances are full, and more messages could lengthen it. So a round that follows only silence is
+	// sized as a first round is, and lasts twice as long as the last. It has at least silentWidth once so many gates are silent.
 	silentWidth = 2
 	// timerSlackS lets a shell's timer be a little early.
 	timerSlackS = 1e-5
@@ -32,9 +32,9 @@ const (
 
 // ask is one open proposal. Its times are on the awake clock, but for sentS, so that a router which stalls does not blame its gates.
 type ask struct {
-	id        action.ProposalID
-	candidate place.Candidate
-	sentS     float64
+	id                action.ProposalID
+	candidate         place.Candidate
+	sentS, sentAwakeS float64
 	// dueS is the end of its round. The gate counts as silent at mostS, or from leastS if it is hopeless.
 	dueS, leastS, mostS float64
 	// firstLeftS is what the proposal told the gate.
@@ -52,25 +52,24 @@ type reservation struct {
 
 func (a *ask) gate() reach.Gate { return wire.GateOf(a.candidate.Member) }
 
-// round describes a pass's latest round. Its number is 0 before the first.
+// round describes a pass's latest round. It is zero before the first.
 type round struct {
-	number, width int
-	forS          float64
+	width int
+	forS  float64
 	// declined is set once any gate has declined since it began.
 	declined bool
 }
 
-// next returns the round that follows, and the most proposals that it may have.
-func (r round) next(roundS float64) (next round, mostWidth int) {
-	next = round{number: r.number + 1, forS: roundS}
+// next returns the round that follows while so many proposals are silent, and the least and most proposals that it should have.
+func (r round) next(roundS float64, silent int) (next round, leastWidth, mostWidth int) {
 	switch {
-	case r.number == 0:
-		return next, firstWidth
 	case r.declined:
-		return next, max(2*r.width, laterWidth)
+		width := max(2*r.width, laterWidth)
+		return round{forS: roundS}, width, width
+	case silent > 0:
+		return round{forS: min(max(2*r.forS, roundS), reach.LongestWaitS)}, min(silent, silentWidth), firstWidth
 	}
-	next.forS = min(max(2*r.forS, roundS), reach.LongestWaitS)
-	return next, silentWidth
+	return round{forS: roundS}, 1, firstWidth
 }
 
 // settle takes the best reservation, unless a better instance may still accept within its round. With none, it begins another round.
@@ -93,7 +92,7 @@ func (s *Search) nextRound() Result {
 	switch {
 	case j.Site.Reach.Position() == reach.CutOff || s.betterElsewhere():
 		return s.endPass()
-	case s.comesTooLate():
+	case s.ComesTooLate():
 		return s.noRoom(fleet.RefusedBusy)
 	case s.outOfTime(0):
 		return s.noRoom(fleet.RefusedNetwork)
@@ -105,9 +104,9 @@ func (s *Search) nextRound() Result {
 		s.closeOpen()
 		return s.beginPass(s.pass.leastWaitS)
 	}
-	next, mostWidth := s.pass.round.next(j.Site.Reach.RoundS())
+	next, leastWidth, mostWidth := s.pass.round.next(j.Site.Reach.RoundS(), len(s.open))
 	dueS := j.Site.Senses.AwakeS() + next.forS
-	for miss := 1.0; next.width < mostWidth && len(s.open) < mostOpen && (next.number > 1 || miss > firstMiss); next.width++ {
+	for miss := 1.0; next.width < mostWidth && len(s.open) < mostOpen && (next.width < leastWidth || miss > firstMiss); next.width++ {
 		candidate, found := s.draw()
 		if !found {
 			break
