@@ -64,5 +64,6 @@ func (a *Allocator) binds(ceiling *plan.Order) bool {
 	if f.WatchedS < warmS {
 		return f.Site.KW > nearShare*targetKW
 	}
-	return max(f.Power(a.normal.Allocation, forecast.Soon).Mean, f.Site.NowKW) > targetKW
+	kw := max(f.Power(a.normal.Allocation, forecast.Soon).Mean, f.Site.NowKW)
+	return max(kw, min(kw+f.Site.RestedKW, a.StandingKW())) > targetKW
 }

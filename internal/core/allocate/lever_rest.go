@@ -49,7 +49,12 @@ func (a *Allocator) RestLackKW() float64 {
 	}
 	noise := a.steering(commandTier).Noise
 	noise.KW = max(noise.KW, a.steering(standingTier).Noise.KW)
-	return a.Deepest().At(aheadS).Above(forecast.MomentDeviations) - lowestAimKW(limits, a.f.NowS+shutdownS, noise)
+	aimKW := lowestAimKW(limits, a.f.NowS+shutdownS, noise)
+	if lackKW := a.Deepest().At(aheadS).Above(forecast.MomentDeviations) - aimKW; lackKW > 0 {
+		return lackKW
+	}
+	// A rest's harm is done once the machine is off, so no answer is degraded to wake one.
+	return min(a.DeepestWithout(func(t Traits) bool { return t.Degrades }).At(aheadS).Above(forecast.MomentDeviations)-aimKW, 0)
 }
 
 // RestNeed is what a pool's reserve is sized by, as of the last Step.

@@ -77,8 +77,9 @@ type Site struct {
 	UnconfirmedKW, Credit float64
 	// NeighboursKW is what it draws for other sites of its area, or drew before the cut in force. Shedding that is no cut.
 	NeighboursKW float64
-	// StoppingKW is what the machines that are on their way to rest will shed.
-	StoppingKW float64
+	// StoppingKW is what the machines that are on their way to rest will shed. RestedKW is what limits have taken from
+	// the facility's power by resting others.
+	StoppingKW, RestedKW float64
 	// MeterNoiseKW is the standard deviation of one of the meter's readings.
 	MeterNoiseKW float64
 	// AddCooling adds the cooling plant's slow response to a curve of power. horizonsS starts at 0.

@@ -150,7 +150,7 @@ func (e *estimator) guessing(nowS float64) bool {
 func (e *estimator) site() forecast.Site {
 	site := forecast.Site{
 		KW: e.power.KWIf(0), NowKW: e.power.NowKW(), UnconfirmedKW: e.power.MarginKW(), Credit: e.power.Credit(),
-		SettledGain: e.power.SettledGain(), MeterNoiseKW: e.power.MissKW(), AddCooling: e.power.AddCooling, StoppingKW: e.stoppingKW,
+		SettledGain: e.power.SettledGain(), MeterNoiseKW: e.power.MissKW(), AddCooling: e.power.AddCooling, StoppingKW: e.stoppingKW, RestedKW: e.restedForLimitsKW(),
 	}
 	if e.contact.cutOff { // forecasts then start from the last reports
 		site.KW = e.power.KWIf(-e.power.SilentKW)

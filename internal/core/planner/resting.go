@@ -130,6 +130,14 @@ func (p *pool) observeAway(i *instance) {
 	p.draw.Add(i.awayDraw())
 }
 
+// restedForLimitsKW is forecast.Site's RestedKW. A site that always rests would have most of those machines off anyway.
+func (e *estimator) restedForLimitsKW() float64 {
+	if e.steward.Settings().Mode == rest.Always {
+		return 0
+	}
+	return e.power.SettledGain() * e.power.RestedKW()
+}
+
 // planRests follows the allocator's Step, and returns what the ledger should record.
 func (p *Planner) planRests(nowS float64, next *plan.Plan) *rest.Change {
 	periodS, settings := 1.0, p.steward.Settings()
@@ -341,6 +349,8 @@ func (p *Planner) whyRestsLack(order *plan.Order, dueKW float64) string {
 		return "machines are being emptied and switched off; the cut deepens as they stop"
 	case p.cutAhead(order, plan.NoticeS).Mean >= dueKW:
 		return ""
+	case !p.latest.Learned:
+		return "machines would have to be switched off, and too few answers have ended to size their reserve"
 	case !status.HookHeard:
 		return "machines would have to be switched off, and the power hook does not answer"
 	case len(status.CouldRest) == 0:

@@ -2,7 +2,7 @@ package rest
 
 import "cmp"
 
-// A machine whose gate has the label NeverLabel, with the value Never, is never chosen. It may also run a controller, a router or the hook.
+// NeverLabel, with the value Never, keeps a gate's machine awake. That host may also run a controller, a router or the hook.
 const NeverLabel = "rest"
 
 // Mode is the setting rest_machines.

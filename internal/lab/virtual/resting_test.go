@@ -150,6 +150,19 @@ func TestAScheduledCeilingUnderTheIdleFloorIsMetAtItsStartAndHeldThroughTheNext(
 	assert.Less(t, tenSecondsKW(report, 880), 1.1*limitKW, "no machine woke at the first ceiling's end")
 }
 
+func TestACeilingThatOnlyRestsKeepStillHoldsTheSiteBack(t *testing.T) {
+	t.Parallel()
+	report := playRest(t, func(s *scenario.Scenario) {
+		s.DurationS = 520
+		s.Events = []scenario.Event{
+			{AtS: 90, Curtail: &scenario.Command{LimitKW: 3000 * restScale, ForS: 260, DueInS: 200}},
+			{AtS: 350, Curtail: &scenario.Command{LimitKW: 4500 * restScale, ForS: 120}},
+			{AtS: 460, Curtail: &scenario.Command{LimitKW: 3200 * restScale, ForS: 50}},
+		}
+	})
+	assert.True(t, report.Commands[2].Honest, "the last is counted from the first one's baseline")
+}
+
 func TestASiteThatAlwaysRestsFollowsItsTraffic(t *testing.T) {
 	t.Parallel()
 	report := playRest(t, func(s *scenario.Scenario) {
