@@ -17,6 +17,8 @@ const (
 	nearShare = 0.96
 	// A feed that a limit holds back draws over reachedShare of it, once its margins are left.
 	reachedShare = 0.8
+	// A ceiling is passed once power is passedShare over it.
+	passedShare = 0.01
 )
 
 // Limits is the part of Status that says which limits are in force, and how each stands.
@@ -127,6 +129,11 @@ func (p *Planner) siteLimits(nowS float64, status *Status) []Limit {
 			limit.ShortfallKW, limit.Reason = status.ShortfallKW, status.Reason
 		} else if at := slices.IndexFunc(status.OthersShort, func(s Shortfall) bool { return s.CommandID == order.CommandID }); at >= 0 {
 			limit.ShortfallKW, limit.Reason = status.OthersShort[at].KW, status.OthersShort[at].Reason
+		}
+		// Rests make a cut so deep that it can count as held with its ceiling passed by several percent.
+		overKW := limit.PowerKW - limit.LimitKW
+		if p.marked && order.Ceiling && nowS >= order.DeadlineFromS()+lastWordS && limit.ShortfallKW == 0 && overKW > passedShare*limit.LimitKW {
+			limit.ShortfallKW, limit.Reason = overKW, p.whyShort(order, order.CutKW, 0)
 		}
 		limits = append(limits, limit)
 	}

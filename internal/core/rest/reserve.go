@@ -19,6 +19,8 @@ const (
 	needS = 30.0
 	// peakMinutes is about the time of a wake, within which the reserve must cover any rise.
 	peakMinutes = 10
+	// A limit rests machines as far as the peak of ampleMinutes allows.
+	ampleMinutes = 5
 	// With no limit, machines rest only as far as the peak of calmMinutes allows. Every wake may fail, and a need wanders for longer than a wake takes.
 	calmMinutes = 45
 	// A rise counts for riseMemoryS, and as at most mostRise. A greater one is traffic that has begun, which no reserve covers.
@@ -101,7 +103,7 @@ func (r *Reserve) Keep(mode Mode, pressed bool, rackInstances int) Keep {
 	if !pressed {
 		here = min(here, r.Mean.Cut)
 	}
-	keep := Keep{Least: reserve(r.Mean.Own, r.Mean.Here, burstShare), Ample: max(ampleShare*reserve(recent.Own, here, burstShare), r.Mean.Cached)}
+	keep := Keep{Least: reserve(r.Mean.Own, r.Mean.Here, burstShare), Ample: max(ampleShare*reserve(max(peakOf(r.Peaks[:ampleMinutes]).Own, r.Mean.Own), here, burstShare), r.Mean.Cached)}
 	keep.Wanted, keep.Calm = math.Inf(1), math.Inf(1)
 	if r.WatchedS < 2*needS {
 		keep.Ample = math.Inf(1)
