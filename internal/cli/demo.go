@@ -34,7 +34,7 @@ func newDemo() *cobra.Command {
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			text, periodS := demoScenario, 2.0
 			if rests {
-				text, periodS = restDemoScenario, 20
+				text, periodS = restDemoScenario, 30
 			}
 			s, err := scenario.Read(bytes.NewReader(text), "")
 			if err != nil {
@@ -61,7 +61,7 @@ func newDemo() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&outDir, "out", "", "keep the records, the report and the nodes' logs in this directory")
 	cmd.Flags().IntVar(&sites, "sites", 1, "run a fleet of so many sites, and cut one by sending its work to the others")
-	cmd.Flags().BoolVar(&rests, "rest", false, "call a cut under the idle floor, so that machines are switched off and later wake; takes four minutes")
+	cmd.Flags().BoolVar(&rests, "rest", false, "set a ceiling under the site's idle power, so that machines are switched off and later wake; takes four minutes")
 	cmd.MarkFlagsMutuallyExclusive("sites", "rest")
 	return cmd
 }
@@ -72,10 +72,13 @@ func introduceDemo(out io.Writer, s *scenario.Scenario, cluster *local.Cluster) 
 		len(cluster.Processes()), s.Fleet.Routers, s.Fleet.Controllers, s.Fleet.Machines)
 	fmt.Fprintf(out, "%d large and %d small model instances. Clients send %.0f chat requests a second and check\n",
 		s.Fleet.Large, s.Fleet.Small, s.Traffic.Rate)
-	fmt.Fprintf(out, "every token. At %.0f s the grid asks for %.0f kW less, for %.0f s.\n\n", call.AtS, call.Curtail.CutKW, call.Curtail.ForS)
-	if cluster.Hook != nil {
-		fmt.Fprintf(out, "Emptied machines draw too much for that, so Ebbgate has a power hook shut some down over Redfish. They take\n")
-		fmt.Fprintf(out, "ten minutes to come back, so the clock runs %g times as fast.\n\n", s.ClockScale)
+	if cluster.Hook == nil {
+		fmt.Fprintf(out, "every token. At %.0f s the grid asks for %.0f kW less, for %.0f s.\n\n", call.AtS, call.Curtail.CutKW, call.Curtail.ForS)
+	} else {
+		fmt.Fprintf(out, "every token. From %.0f s the grid allows only %.0f kW, for %.0f s. The machines draw more than that\n",
+			call.AtS+call.Curtail.StartInS, call.Curtail.LimitKW, call.Curtail.ForS)
+		fmt.Fprintf(out, "when idle, so Ebbgate has a power hook shut some down over Redfish. They take ten minutes to\n")
+		fmt.Fprintf(out, "come back, so the clock runs %g times as fast.\n\n", s.ClockScale)
 	}
 	fmt.Fprintf(out, "  Dashboard  %s/#token=%s\n\n", cluster.Controllers[0].URL, cluster.OperatorToken)
 }
