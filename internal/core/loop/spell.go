@@ -180,7 +180,9 @@ func (l *Loop) Step(nowS float64, now time.Time, agenda command.Agenda) Decision
 	order := agenda.OrderAt(now, nowS, s.baseline(nowS, plan.DefaultBaselineS))
 	s.planner.SetFeedOrders(agenda.FeedOrders(now, nowS))
 	s.planner.SetNotice(noticeKW(now, &agenda))
-	s.planner.SetRests(rest.Ledger{Record: agenda.Rests, Now: now, Records: !s.standsIn && !s.outOfDate, HeldUntil: s.heldUntil(now, &agenda)})
+	s.planner.SetRests(rest.Ledger{
+		Record: agenda.Rests, Now: now, Records: !s.standsIn && !s.outOfDate, HeldUntil: s.heldUntil(now, &agenda), Ceilings: s.ceilingsAhead(now, &agenda),
+	})
 	made := s.step(nowS, now, order, l.week)
 	s.noteHeldBack(nowS, made.Status.HeldBackS)
 	s.readiness.Add(nowS, made.Status.ReadinessKW, made.Status.CommitmentKW)

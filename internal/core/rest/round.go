@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
 const (
@@ -167,7 +169,7 @@ func (r *round) wake() {
 	for _, m := range r.in[Waking] {
 		bootKW += m.BootKW
 	}
-	roomKW := r.roomKW(savedKW)
+	roomKW := min(r.roomKW(savedKW), r.roomAheadKW())
 	order := func(m *Machine) {
 		r.to[m.Name] = Waking
 		add(r.coming, m, returnShare)
@@ -202,6 +204,18 @@ func (r *round) roomKW(savedKW float64) float64 {
 	}
 	if r.nowS-r.spareFromS < spareS && kw < savedKW { // room for all of them is no noise
 		return 0
+	}
+	return kw
+}
+
+// roomAheadKW is the least room under the ceilings that would start before a machine could wake and rest again. One that is
+// waking draws more than an idle one, and cannot be stopped.
+func (r *round) roomAheadKW() float64 {
+	kw := math.Inf(1)
+	for _, ceiling := range r.ledger.Ceilings {
+		if ceiling.InS < stuckShare*r.settings.WakeS+plan.NoticeS && r.settings.Mode.Rests() {
+			kw = min(kw, ceiling.RoomKW)
+		}
 	}
 	return kw
 }

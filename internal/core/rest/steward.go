@@ -52,7 +52,12 @@ type Ledger struct {
 	Records bool
 	// HeldUntil is the end of the commands that need machines to rest. It is zero if there are none.
 	HeldUntil time.Time
+	// Ceilings are the site's that have yet to start.
+	Ceilings []Ceiling
 }
+
+// Ceiling is one that is scheduled. RoomKW is how far the site's power is under it now, and may be negative.
+type Ceiling struct{ InS, RoomKW float64 }
 
 // Site is what a Step decides by.
 type Site struct {
