@@ -40,3 +40,11 @@ Of 87 rewritten copies of two sample files, as spreadsheets and people save them
 | Saving | 30 | 99.6% | 99.2% | 0 |
 
 On one seed at a tenth of the size, shedding began 7 to 19 s ahead. When a ceiling gives way to a higher one, power takes the usual minute to ramp up, so the site is under the new one by more than it need be for that minute.
+
+## With machines that rest
+
+Five ceilings of 83%, 60%, 45%, 68% and 48% of the uncut power were then given to a site with `rest_machines: in_cuts`, at a twentieth of the size, on one seed. The first four were met, and the fifth was **35% over at its start**.
+Under the fourth, machines had been woken as far as that ceiling allowed. When the fifth came ten minutes later they were still booting, drawing more than idle ones, and a booting machine cannot be shut down gracefully.
+
+A machine now wakes for spare room only if every ceiling that starts within a slow wake and a notice has room for it. The reserve still wakes machines whatever is coming. All five were then met, and 22 machines were switched off, where 41 had been.
+The cost is that the site stays well under the looser ceiling, at 89% of it on average for 96%. Scheduled cuts are left out, since machines that stayed off for one would only lower its baseline.

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 )
 
 func TestADaysCeilingsAreEachMetAtTheirStart(t *testing.T) {
@@ -18,4 +20,17 @@ func TestADaysCeilingsAreEachMetAtTheirStart(t *testing.T) {
 		startS := int(event.AtS + ceiling.StartInS)
 		assert.LessOrEqual(t, report.PowerKW[startS], ceiling.LimitKW, "the first second from %d s", startS)
 	}
+}
+
+func TestNoMachineWakesIntoTheNextCeiling(t *testing.T) {
+	t.Parallel()
+	const limitKW, secondS = 3600 * restScale, 900
+	report := playRest(t, func(s *scenario.Scenario) {
+		s.DurationS = secondS + 150
+		s.Events = []scenario.Event{
+			{AtS: 90, Curtail: &scenario.Command{LimitKW: limitKW, StartInS: 300, ForS: 150}},
+			{AtS: 90, Curtail: &scenario.Command{LimitKW: limitKW, StartInS: secondS - 90, ForS: 150}},
+		}
+	})
+	assert.LessOrEqual(t, tenSecondsKW(report, secondS), limitKW)
 }
