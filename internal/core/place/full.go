@@ -9,8 +9,8 @@ import "math/bits"
 const (
 	// Each search that finds nothing adds fruitlessS to a time that runs down. The pool is full while over fullS is left, of at most twice that.
 	fruitlessS, fullS = 0.4, 1.0
-	// In a full pool a search makes mostLastResorts, which it draws from fullScanned instances at a time, the emptiest first.
-	fullScanned = 96
+	// In a full pool a search makes fullLastResorts, which it draws from fullScanned instances at a time, the emptiest first.
+	fullLastResorts, fullScanned = 24, 96
 	// Prompts under shortestTokens are the first of lengthClasses.
 	shortestTokens, lengthClasses = 256, 10
 )

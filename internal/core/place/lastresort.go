@@ -19,9 +19,6 @@ const (
 	refusedS = 0.1
 	// lastResortS bounds the time that a refusal takes.
 	lastResortS = 0.25
-	// After mostLastResorts a search asks only instances that have said that they have the room. Rounds could otherwise ask
-	// hundreds in that time, and each would then keep its room for the prompt that it had refused.
-	mostLastResorts = 24
 	// mostAvoided bounds the proposals to gates that failed a moment ago.
 	mostAvoided = 4
 )
@@ -90,7 +87,7 @@ func (s *Search) lastResort(nowS float64) *instance {
 // roomyInFull scans the order fullScanned instances at a time. All routers fill the emptiest first, so room may be left further down.
 // A stretch with none counts as a proposal, which keeps the cost fixed.
 func (s *Search) roomyInFull(nowS float64, order []*instance) *instance {
-	for last := &s.last; last.proposals <= mostLastResorts && last.passed < len(order); last.proposals++ {
+	for last := &s.last; last.proposals <= fullLastResorts && last.passed < len(order); last.proposals++ {
 		if chosen := s.roomy(nowS, order[last.passed:min(len(order), last.passed+fullScanned)]); chosen != nil {
 			return chosen
 		}

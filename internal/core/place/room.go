@@ -13,8 +13,9 @@ import (
 // so before either it asks all that could have gained the room since.
 
 const (
-	// An instance may have gained gainedS of time for reading since it spoke.
-	gainedS = 0.3
+	// An instance may have gained gainedS of time for reading since it spoke. A gate is less cautious with a last resort than
+	// its room shows, so a request is refused without asking an instance only if that is short by hopelessS.
+	gainedS, hopelessS = 0.3, 1.0
 	// The plan's rooms count as unknown once they are roomsS old, as when controllers are down.
 	roomsS = 5 * plan.PeriodS
 )
@@ -63,18 +64,17 @@ func (s *Search) lacksRoom(nowS float64, i *instance) bool {
 		return false
 	}
 	from, shortTokens := sources[s.next], s.needTokens-s.placer.roomTokens(nowS, i)
-	switch {
+	switch shortS := shortTokens * i.spec.Profile.PrefillS(1); {
 	case shortTokens <= 0, from < fromOpening, from == fromAvoided:
 		return false
 	case from == fromOpening && s.context.openingShare > 0: // its group has probably cached much of it
 		return s.placer.roomTokens(nowS, i) < 1
-	case from == fromLastResort && s.last.proposals <= len(blindWindows):
-		return false
-	case from == fromLastResort && s.last.proposals > mostLastResorts, from <= fromOverflow && !s.doubtsRooms:
-		return true
+	case from >= fromLastResort:
+		return s.last.proposals > len(blindWindows) && shortS > hopelessS
+	case s.doubtsRooms:
+		return (from < fromOverflow || s.overflowed.cost < empty) && shortS > gainedS
 	}
-	couldWake := from == fromOverflow && s.overflowed.cost >= empty
-	return !couldWake && shortTokens*i.spec.Profile.PrefillS(1) > gainedS
+	return true
 }
 
 // takeRoom counts a proposal against an instance's room at once, so that this router's other requests allow for it.

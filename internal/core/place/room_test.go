@@ -44,14 +44,26 @@ func TestASearchAsksInstancesWithRoomFirstAndOtherBusyOnesBeforeAWake(t *testing
 	assert.Greater(t, firstEmpty, firstFull+10, "they may have gained the room since")
 }
 
-func TestARefusalAsksAllThatHaveSaidThatTheyHaveRoomAndFewOthers(t *testing.T) {
-	request := Request{Class: large, PromptTokens: 9000, SpareS: 1}
+func TestARefusalAsksAllButThoseThatAreFarShortOfRoom(t *testing.T) {
+	request := Request{Class: large, PromptTokens: 40_000, SpareS: 1}
 	needTokens := withRooms(1, func(plan.Slot) float64 { return 0 }).Begin(nowS, request).needTokens
-	for share, want := range map[float64]int{0: len(blindWindows), 0.9: mostLastResorts, 5: 1000} {
+	for share, want := range map[float64]int{0: len(blindWindows), 0.5: len(blindWindows), 0.9: 1000, 5: 1000} {
 		placer := withRooms(1, func(plan.Slot) float64 { return share * needTokens })
 		proposals, _ := exhaust(placer, request, fleet.RefusedPrefill)
-		assert.Len(t, slices.DeleteFunc(proposals, func(c Candidate) bool { return !c.LastResort }), want, "with %g of the room", share)
+		lastResorts := len(slices.DeleteFunc(proposals, func(c Candidate) bool { return !c.LastResort }))
+		assert.InEpsilon(t, want, lastResorts, 0.05, "with %g of the room", share)
 	}
+}
+
+func TestAPromptWhoseOpeningIsKnownAsksItsGroupForLessRoom(t *testing.T) {
+	placer := withRooms(1, func(plan.Slot) float64 { return 500 })
+	request := longPrompt
+	for request.Opening = 100; request.Opening < 200; request.Opening++ {
+		placer.Begin(nowS, request)
+	}
+	request.Opening = 7
+	assert.False(t, first(t, placer, request).Grouped)
+	assert.True(t, first(t, placer, request).Grouped)
 }
 
 func TestRoomThatIsUnknownOrOldKeepsNoRequestAway(t *testing.T) {
