@@ -35,6 +35,9 @@ A host demanded 100 files for each request a second, which barred any run over 7
 | One unit, 6,050 requests a second | 16,100 | 6,165 | 5,550, by 0.7.0 |
 | 15,800 a second, shared evenly | 40,500 | 3,733 | |
 
+That leaves out requests that wait, each on a connection. The first fleet on real machines had a stalled router, and one load host ran out of files at 219 s. Its probe then could not read `/proc`, and stopped recording.
+Demanding files for every wait would bar runs that work, since the busiest router of a unit could then need over 20,000. So the plan only prints that figure. A generator now leaves 200 files to its records, and the score names it if it ran out.
+
 ## The size of records
 
 Records are gathered from every host, and a full run has 2.2 million requests. These figures are from one run of 5,354 requests on seven hosts.
@@ -44,7 +47,7 @@ Records are gathered from every host, and a full run has 2.2 million requests. T
 | JSON lines with gzip | 38 | 23 | 135 MB |
 | **The same lines in columns** | 12 | 9 | 46 MB |
 
-A full run's ids are further apart, so it should take a little more. A binary form for each kind of record would do about as well, but would be a third place to change for each new field.
+A unit's run on 84 machines then took 45 MB for 2.0 million requests, or 23 bytes each. A binary form for each kind of record would do about as well, but would be a third place to change for each new field.
 So the packer knows no record: it lifts the numbers out of any line, by their names, and guesses seven of them from earlier ones. Each line comes back byte for byte.
 
 ## Fleets

@@ -53,8 +53,9 @@ type PlannedHost struct {
 	Nodes []string `json:"nodes,omitempty"`
 	// Shards are its parts of its site's traffic.
 	Shards []int `json:"shards,omitempty"`
-	// Files is how many the busiest of its processes must be able to open.
-	Files int `json:"files,omitempty"`
+	// Files is how many the busiest of its processes must be able to open. It needs MostFiles if all that may wait does.
+	Files     int `json:"files,omitempty"`
+	MostFiles int `json:"most_files,omitempty"`
 	// Echo is where it answers other hosts' probes, and the witnesses of faults from outside.
 	Echo string `json:"echo,omitempty"`
 	// Faults are its site's events, from 0, that it may have to inject.
@@ -226,6 +227,7 @@ func (p *Plan) seat(site *PlannedSite, hosts []Host, needs *demand) {
 	}
 	for router, host := range recorded.Routers {
 		p.Hosts[host].Files = max(p.Hosts[host].Files, nodes.Machines+needs.streams[router])
+		p.Hosts[host].MostFiles = max(p.Hosts[host].MostFiles, nodes.Machines+needs.streams[router]+needs.waiting[router])
 	}
 	loaders := indexesOf(hosts, LoadHost)
 	leastCores := hosts[slices.MinFunc(loaders, func(a, b int) int { return cmp.Compare(hosts[a].Cores, hosts[b].Cores) })].Cores
@@ -237,6 +239,7 @@ func (p *Plan) seat(site *PlannedSite, hosts []Host, needs *demand) {
 	}
 	for _, host := range loaders {
 		p.Hosts[host].Files = needs.allStreams * len(p.Hosts[host].Shards) / site.Shards
+		p.Hosts[host].MostFiles = (needs.allStreams + needs.allWaiting) * len(p.Hosts[host].Shards) / site.Shards
 	}
 }
 
@@ -362,14 +365,15 @@ func (p *Plan) Describe(out io.Writer) {
 	fmt.Fprintln(table, "Hosts\tCores each\tRole\tNodes each\tOpen files\tOn the first")
 	for first := 0; first < len(p.Hosts); {
 		host, last := p.Hosts[first], first
-		least, most, files := len(host.Nodes), len(host.Nodes), host.Files
+		least, most, files, mostFiles := len(host.Nodes), len(host.Nodes), host.Files, host.MostFiles
 		for last+1 < len(p.Hosts) && p.Hosts[last+1].Role == host.Role && p.Hosts[last+1].Cores == host.Cores && p.Hosts[last+1].Site == host.Site {
 			last++
 			least = min(least, len(p.Hosts[last].Nodes))
-			most, files = max(most, len(p.Hosts[last].Nodes)), max(files, p.Hosts[last].Files)
+			most = max(most, len(p.Hosts[last].Nodes))
+			files, mostFiles = max(files, p.Hosts[last].Files), max(mostFiles, p.Hosts[last].MostFiles)
 		}
-		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%d\t%s\n", span(first, last), host.Cores, host.title(),
-			span(least, most), files, strings.Join(host.Nodes[:min(3, len(host.Nodes))], " "))
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%s\n", span(first, last), host.Cores, host.title(),
+			span(least, most), span(files, mostFiles), strings.Join(host.Nodes[:min(3, len(host.Nodes))], " "))
 		first = last + 1
 	}
 	_ = table.Flush() // as for any other output

@@ -38,8 +38,8 @@ func (p *part) sampleHost(ctx context.Context, path string, echoes *probe) (err 
 			break
 		}
 		now, err := readUsage()
-		if err != nil {
-			return err
+		if err != nil { // The next second's shares then cover this one too.
+			continue
 		}
 		echoMs, clockMs := echoes.takeMediansMs()
 		if uses := processes.read(p); atS > 0 {

@@ -77,7 +77,8 @@ func (g *Generator) Run(ctx context.Context, arrivals Arrivals) error {
 	if g.Shard < 0 || g.Shard >= shards {
 		return fmt.Errorf("shard %d does not exist: %d shards count from 0", g.Shard, shards)
 	}
-	sockets := &http.Transport{MaxIdleConnsPerHost: idleConnections, IdleConnTimeout: time.Minute, DisableCompression: true}
+	files := newDialer()
+	sockets := &http.Transport{DialContext: files.dial, MaxIdleConnsPerHost: idleConnections, IdleConnTimeout: time.Minute, DisableCompression: true}
 	defer sockets.CloseIdleConnections()
 	if err := g.connect(sockets); err != nil {
 		return err
@@ -101,6 +102,7 @@ func (g *Generator) Run(ctx context.Context, arrivals Arrivals) error {
 	}
 	clients.Wait()
 	account.Sent, account.SentBehind = int(counts.sent.Load()), int(counts.behind.Load())
+	account.Denied = int(files.denied.Load())
 	account.AtS, account.MaxStallS = g.nowS(), stopWatching()
 	g.Sink.Generator(account)
 	return cmp.Or(arrivals.Err(), ctx.Err())

@@ -94,7 +94,8 @@ func trackRouters(next http.RoundTripper, routers []string, fallbacks []Fallback
 func (t *tracker) RoundTrip(request *http.Request) (*http.Response, error) {
 	sent := time.Now()
 	response, err := t.next.RoundTrip(request)
-	if v, ok := request.Context().Value(visitsKey{}).(*visits); ok && request.Method == http.MethodPost && !errors.Is(err, syscall.ECONNREFUSED) {
+	unsent := errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, errOutOfFiles)
+	if v, ok := request.Context().Value(visitsKey{}).(*visits); ok && request.Method == http.MethodPost && !unsent {
 		v.mu.Lock()
 		defer v.mu.Unlock()
 		if index, atHome := t.byHost[request.URL.Host]; atHome {

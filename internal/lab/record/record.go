@@ -180,6 +180,8 @@ type Generator struct {
 	Sent int `json:"sent"`
 	// SentBehind counts requests begun more than BehindS after they were due.
 	SentBehind int `json:"sent_behind"`
+	// Denied counts the connections that it did not open, for want of files.
+	Denied int `json:"denied,omitempty"`
 	// MaxStallS is the longest that the generator was kept from running.
 	MaxStallS float64 `json:"max_stall_s"`
 }

@@ -126,6 +126,10 @@ func (p *page) closed(w *Way, pool string) {
 	closed := w.Closed[pool]
 	p.line("    by the timeline, %d of %d were empty after %s s; the last:", closed.Done, closed.Count, progressText(&closed, "%.1f", 1))
 	for _, last := range closed.Last[:min(len(closed.Last), 3)] {
-		p.line("      %s on %s at %.1f s, with an answer of %d tokens from %+.1f s", last.Instance, last.Machine, last.AtS, last.Tokens, last.BeganS)
+		held := "where no answer had just finished"
+		if last.Tokens > 0 {
+			held = fmt.Sprintf("with an answer of %d tokens from %+.1f s", last.Tokens, last.BeganS)
+		}
+		p.line("      %s on %s at %.1f s, %s", last.Instance, last.Machine, last.AtS, held)
 	}
 }

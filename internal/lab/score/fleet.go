@@ -184,7 +184,11 @@ func (f *FleetReport) judgeArea(name string, sites []*Scorer) {
 	}
 	scheduleSteps(area.Steps)
 	for i := range area.Steps {
-		area.Steps[i].judge(power, "area "+name+"'s", &f.Misses)
+		misses, kind := &f.Misses, map[bool]Kind{true: NotFirm, false: StepMissed}[area.Steps[i].First]
+		if len(counted) == 1 && slices.ContainsFunc(counted[0].report.Misses, func(miss Finding) bool { return miss.Kind == kind }) {
+			misses = new([]Finding) // Its only site's miss has been counted.
+		}
+		area.Steps[i].judge(power, "area "+name+"'s", misses)
 	}
 	f.Areas = append(f.Areas, area)
 }
@@ -263,6 +267,9 @@ func (f *FleetReport) Summary() string {
 	}
 	for _, site := range f.Sites {
 		p.steps("Site "+site.Name, site.Report.Steps)
+		if commands := site.Report.Commands; len(commands) > 0 {
+			p.line("  %.0f kW was on offer when it was first called", commands[0].AvailableKW)
+		}
 	}
 	for _, area := range f.Areas {
 		p.steps("Area "+area.Name, area.Steps)

@@ -171,7 +171,10 @@ func (s *Scorer) checkGenerators(r *Report) {
 	}
 	sent := 0
 	for _, g := range s.generators {
-		sent += g.Sent
+		if sent += g.Sent; g.Denied > 0 {
+			s.found.add(InvalidRun, "load generator %d had no file for %d connections, so requests failed or were late by no fault of the site's: "+
+				"raise ulimit -n, or add load hosts", g.Shard, g.Denied)
+		}
 		r.Generators.SentBehind += g.SentBehind
 		r.Generators.MaxStallS = max(r.Generators.MaxStallS, g.MaxStallS)
 	}

@@ -1,0 +1,58 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"math"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+)
+
+// spareFiles are kept from connections, so that a process whose clients have used up their share can still record that.
+const spareFiles = 200
+
+var errOutOfFiles = errors.New("the load generator may open no more files")
+
+// processConnections counts those of every generator in the process.
+var processConnections atomic.Int64
+
+// dialer opens a generator's connections, and counts those that it may not.
+type dialer struct {
+	most   int64
+	denied atomic.Int64
+}
+
+func newDialer() *dialer {
+	var limit syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil || limit.Cur > math.MaxInt32 {
+		return &dialer{most: math.MaxInt32}
+	}
+	return &dialer{most: max(int64(limit.Cur)-spareFiles, int64(limit.Cur)/2)}
+}
+
+func (d *dialer) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	release := sync.OnceFunc(func() { processConnections.Add(-1) })
+	if processConnections.Add(1) > d.most {
+		release()
+		d.denied.Add(1)
+		return nil, &net.OpError{Op: "dial", Net: network, Err: errOutOfFiles}
+	}
+	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	if err != nil {
+		release()
+		return nil, err
+	}
+	return countedConn{conn, release}, nil
+}
+
+type countedConn struct {
+	net.Conn
+	release func()
+}
+
+func (c countedConn) Close() error {
+	defer c.release()
+	return c.Conn.Close()
+}
