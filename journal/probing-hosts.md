@@ -11,6 +11,7 @@ Each host's drill already watched its own timer, but only for a table that the s
 - **A lost echo counts for nothing.** Otherwise a partition, or a peer that has died, would excuse lateness on healthy hosts.
 - **The probe runs in the drill's process.** No node has a part in it, but on a load host it shares that process with the generators. Their pauses are not Ebbgate's either.
 - **An echo carries its host's time,** so the report says how far clocks were off. Records are not corrected by it. A request's hops and the timeline need no two clocks, and a command's arrival is held between its sending and its reply.
+  On 84 machines the worst was 48 ms off. We scored that run again with each host's median taken out: 723 requests were late for 732, and no row of the command moved by over 10 ms. So we left it.
 
 The same record has each role's CPU and memory, from `/proc`. The nodes' own metrics lacked the simulators and the generators, which are half of a drill's CPU.
 

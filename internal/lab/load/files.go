@@ -40,19 +40,21 @@ func (d *dialer) dial(ctx context.Context, network, address string) (net.Conn, e
 		return nil, &net.OpError{Op: "dial", Net: network, Err: errOutOfFiles}
 	}
 	conn, err := new(net.Dialer).DialContext(ctx, network, address)
-	if err != nil {
+	socket, opened := conn.(*net.TCPConn)
+	if !opened {
 		release()
-		return nil, err
+		return conn, err
 	}
-	return countedConn{conn, release}, nil
+	return countedConn{socket, release}, nil
 }
 
+// countedConn still shows its socket, which package resume asks how far an upload has got.
 type countedConn struct {
-	net.Conn
+	*net.TCPConn
 	release func()
 }
 
 func (c countedConn) Close() error {
 	defer c.release()
-	return c.Conn.Close()
+	return c.TCPConn.Close()
 }
