@@ -2,6 +2,7 @@ package cli
 
 import (
 	"maps"
+	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -19,10 +20,12 @@ const profileLookPeriod = 2 * time.Second
 type profileWatch struct {
 	inUse map[string]model.Profile
 	found atomic.Value
+	// sound has each file's text when it last gave the profile in use. Parsing it at each look would be 3% of an idle gate's CPU.
+	sound map[string]string
 }
 
 func newProfileWatch(engines []config.Engine) *profileWatch {
-	w := &profileWatch{inUse: map[string]model.Profile{}}
+	w := &profileWatch{inUse: map[string]model.Profile{}, sound: map[string]string{}}
 	for _, engine := range engines {
 		if filepath.Ext(engine.Profile) != "" { // a built-in profile cannot change
 			w.inUse[engine.Profile], _ = profiles.Load(engine.Profile) // look says why not
@@ -34,10 +37,16 @@ func newProfileWatch(engines []config.Engine) *profileWatch {
 func (w *profileWatch) look() {
 	var found []string
 	for _, path := range slices.Sorted(maps.Keys(w.inUse)) {
+		text, _ := os.ReadFile(path) // Load says why not
+		if len(text) > 0 && string(text) == w.sound[path] {
+			continue
+		}
 		if profile, err := profiles.Load(path); err != nil {
 			found = append(found, "could not restart, since the profile "+filepath.Base(path)+" no longer loads")
 		} else if !reflect.DeepEqual(profile, w.inUse[path]) {
 			found = append(found, "needs a restart to take up the change to the profile "+filepath.Base(path))
+		} else {
+			w.sound[path] = string(text)
 		}
 	}
 	w.found.Store(found)

@@ -4,6 +4,7 @@ package promtext
 
 import (
 	"bytes"
+	"sync"
 
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
@@ -28,13 +29,17 @@ func Lines(page []byte, metrics ...string) (lines []byte) {
 	return lines
 }
 
+// A new parser takes a buffer, and those were a fifth of an idle gate's garbage.
+var parsers = sync.Pool{New: func() any { return new(expfmt.NewTextParser(model.UTF8Validation)) }}
+
 // Samples returns a metric's samples, or none if the page lacks it.
 func Samples(page []byte, metric string) (samples []Sample, err error) {
 	lines := Lines(page, metric)
 	if lines == nil {
 		return nil, nil
 	}
-	parser := expfmt.NewTextParser(model.UTF8Validation)
+	parser := parsers.Get().(*expfmt.TextParser)
+	defer parsers.Put(parser)
 	families, err := parser.TextToMetricFamilies(bytes.NewReader(lines))
 	if err != nil {
 		return nil, err
