@@ -12,7 +12,7 @@ const (
 	witnessTicks = 4
 	// With no link heard, an answer waits for as long as leaves it handBackTicks to reach another router, and at most blackoutTicks.
 	handBackTicks, blackoutTicks = 10, 15
-	// Late bytes count for lateBytesTicks.
+	// Late bytes count for lateBytesTicks, and for as long as a queue stands.
 	lateBytesTicks = 20
 	// A congested router keeps a link for as long as its gate does, once that has been told.
 	congestedSilentTicks = strainedFactor * routerSilentTicks
@@ -25,22 +25,36 @@ const (
 	LatestReplyS = congestedSilentTicks * LinkTickS
 )
 
+// PathState is what a router's round trips say of its own path.
+type PathState uint32
+
+// The states.
+const (
+	Clear PathState = iota
+	// Queued is for a path whose queue has new requests refused. Its links then stall unevenly, a few at a time.
+	Queued
+	// Slow is for one on which gates still answer, but all so late that no answer could move in time.
+	Slow
+)
+
 // congestion is what a router's links together say of its own path.
 type congestion struct {
 	// unheardTicks counts up from when any link was heard. lateTicks counts down from the last late bytes.
 	unheardTicks, lateTicks int
 	// wide is set if the silence was at the last tick.
 	wide bool
+	path PathState
 }
 
 // tick takes the counts of links that are quiet, that were heard, and that have come back from a silence.
-func (c *congestion) tick(quiet, heard, back int, slowPath bool) {
+func (c *congestion) tick(quiet, heard, back int, path PathState) {
+	c.path = path
 	c.unheardTicks++
 	if heard+back > 0 {
 		c.unheardTicks = 0
 	}
 	c.lateTicks = max(c.lateTicks-1, 0)
-	if back > 0 && c.wide || slowPath {
+	if back > 0 && c.wide || path == Queued && back+c.lateTicks > 0 || path == Slow {
 		c.lateTicks = lateBytesTicks
 	}
 	c.wide = quiet > 1 && float64(quiet) >= wideShare*float64(quiet+heard+back)
@@ -73,7 +87,13 @@ func (w *witness) answered(tick int, roundTripS, stretch float64) {
 	}
 }
 
-// SlowPath reports whether gates still answer this router, but all so late that no answer could move in time.
-func (r *Reach) SlowPath() bool {
-	return r.witness.slow >= slowReplies && r.ticks-r.witness.slowTick <= retryTicks
+// PathState is for the router's SharedFailure.
+func (r *Reach) PathState() PathState {
+	switch {
+	case r.witness.slow >= slowReplies && r.ticks-r.witness.slowTick <= retryTicks:
+		return Slow
+	case r.RefusingQueue().RefusedShare() > 0:
+		return Queued
+	}
+	return Clear
 }

@@ -161,7 +161,7 @@ func TestGatesThatFallSilentTogetherAreGivenUpSoonerUnlessTheNetworkIsSlow(t *te
 			for i := range links {
 				links[i].Tick(reach.Traffic{AwakeTicks: 1, Busy: true, Heard: i >= silent, NeedS: c.needS}, &outage)
 			}
-			outage.Tick(false)
+			outage.Tick(reach.Clear)
 			return links[0].Overdue(&outage, c.needS)
 		}
 		for range c.stallsOf {

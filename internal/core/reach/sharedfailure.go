@@ -44,13 +44,14 @@ func (o *SharedFailure) note(heard, wasQuiet, quiet bool) {
 // Heard counts a link that carried something in this tick.
 func (o *SharedFailure) Heard() { o.heard++ }
 
-// Congested reports whether the router's own path is what holds its links up. Its pulses then ask gates for patience.
-func (o *SharedFailure) Congested() bool { return o.own.lateTicks > 0 }
+// Congested reports whether the router's own path is slow or queued. Its pulses then ask gates for patience, since
+// no word would get through once a link has stalled.
+func (o *SharedFailure) Congested() bool { return o.own.lateTicks > 0 || o.own.path != Clear }
 
-// Tick is due after all links have had theirs. slowPath is Reach.SlowPath.
-func (o *SharedFailure) Tick(slowPath bool) {
+// Tick is due after all links have had theirs.
+func (o *SharedFailure) Tick(path PathState) {
 	if !o.BetweenSites {
-		o.own.tick(o.quiet, o.heard, o.back, slowPath)
+		o.own.tick(o.quiet, o.heard, o.back, path)
 	}
 	if o.quiet >= sharedFailureLinks && o.heard > 0 {
 		o.leftTicks, o.wide = sharedFailureTicks, o.quiet >= o.heard

@@ -39,7 +39,7 @@ func TestAStarvedLinkIsKeptWhileOthersShowThatSilencesPass(t *testing.T) {
 			for l, heard := range map[*reach.Liveness]bool{&link: tick < 600, &other: c.otherHeard(tick)} {
 				l.Tick(reach.Traffic{AwakeTicks: 1, Busy: true, Heard: heard, Strained: true, PeerStrained: heard}, &shared)
 			}
-			shared.Tick(false)
+			shared.Tick(reach.Clear)
 		}
 		assert.InDelta(t, c.wantS, link.SilentS(), 0.2, name)
 	}
@@ -53,7 +53,7 @@ func TestAFrozenRackIsLeftInTimeWhenItAndItsRouterAreShortOfCPU(t *testing.T) {
 		for at := range rack {
 			rack[at].Tick(reach.Traffic{AwakeTicks: 1, Busy: true, Heard: tick == 0, Strained: true, PeerStrained: tick == 0}, &shared)
 		}
-		shared.Tick(false)
+		shared.Tick(reach.Clear)
 	}
 	knownbug.Expect(t, "T6", func(t knownbug.T) { assert.Less(t, rack[0].SilentS(), fleet.RecoveryGapS) })
 }

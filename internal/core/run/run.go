@@ -155,6 +155,8 @@ type Run struct {
 	evictedS float64
 	// sinceS is when it entered its state or last had a token, and leftS when its last reader left.
 	sinceS, leftS float64
+	// leftCongested is set if that reader was on a congested router.
+	leftCongested bool
 	// A silent run is next reviewed at reviewAtS. unseen is the engine's count at its last review.
 	reviewAtS float64
 	unseen    int
@@ -282,7 +284,7 @@ func (r *Run) verdict(now Now, in *Instance) fleet.Cause {
 	switch {
 	case r.fetchOverdue(now.S):
 		return fleet.CausePrefillFailed
-	case r.readers == 0 && !r.worker && now.AwakeS-r.leftS > orphanS+now.graceS():
+	case r.readers == 0 && !r.worker && now.AwakeS-r.leftS > now.orphanS(r.leftCongested):
 		return fleet.CauseAbandoned
 	case engine.Silent() && (!suspect || now.AwakeS > in.dueS(now, r)):
 		return fleet.CauseEngineSilent

@@ -109,7 +109,7 @@ func (w *world) tickLinks() {
 		w.listen()
 	}
 	for _, r := range w.routers {
-		r.sharedFailure.Tick(r.core.Reach.SlowPath())
+		r.sharedFailure.Tick(r.core.Reach.PathState())
 	}
 	for _, l := range w.links {
 		l.judge()

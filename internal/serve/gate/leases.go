@@ -79,7 +79,7 @@ func (g *Gate) serveLease(stream *gatelink.Stream, lease *gatelink.Lease) {
 	kept := g.leases.orphan(lease, leftS)
 	go func() {
 		for going := true; going; {
-			going = g.Clock.Sleep(g.life, core.TickS) && g.Strain.AwakeS() < min(leftS+g.now().OrphanLifeS(), g.leases.endS(kept))
+			going = g.Clock.Sleep(g.life, core.TickS) && g.Strain.AwakeS() < min(leftS+g.now().OrphanLifeS(stream.RouterCongested()), g.leases.endS(kept))
 		}
 		g.leases.expire(lease, kept)
 	}()

@@ -234,6 +234,9 @@ func (r *run) detach(rd *reader) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.readers = slices.DeleteFunc(r.readers, func(other *reader) bool { return other == rd })
-	r.step(func(now core.Now) { r.in.state.Detach(now, &r.state) })
+	r.step(func(now core.Now) {
+		r.state.LeftBy(rd.stream.RouterCongested())
+		r.in.state.Detach(now, &r.state)
+	})
 	r.releaseIfRead()
 }

@@ -88,8 +88,8 @@ func (c *Client) Run(ctx context.Context) {
 	c.links.watch(ctx, c.clock, c.strain, reach.SharedFailure{BetweenSites: c.BetweenSites})
 }
 
-// SetSlowPath passes on reach.Reach.SlowPath.
-func (c *Client) SetSlowPath(slow bool) { c.links.slowPath.Store(slow) }
+// SetPathState passes on what the router's round trips say.
+func (c *Client) SetPathState(path reach.PathState) { c.links.path.Store(uint32(path)) }
 
 // Connect makes a link ahead of its first use, and returns when the attempt is over.
 func (c *Client) Connect(gate reach.Gate) { <-c.dialFor(gate).done }

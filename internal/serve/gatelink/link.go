@@ -27,7 +27,7 @@ const (
 	// opCredit lets the peer send count more bytes on the stream.
 	opCredit
 	opClose
-	// opPulse shows that its sender is alive. Its count is 1 if the sender is short of CPU, or is a router on a congested path.
+	// opPulse shows that its sender is alive. Its count is 1 if the sender is short of CPU, and congestedPulse if it is a router on a congested path.
 	// A gate that has been quiet replies with one.
 	opPulse
 	// opPressure says, by a count of 1 or 0, whether a router would rather have fewer and larger writes.
@@ -36,6 +36,8 @@ const (
 	opNotice
 
 	frameHeaderBytes = 9
+	// A gate of 0.7.0 takes this for a shortage of CPU.
+	congestedPulse = 2
 )
 
 const (
@@ -237,6 +239,9 @@ func (l *link) readFrame(reader *bufio.Reader) error {
 		return l.readData(reader, s, count)
 	case op == opPulse && count > 0:
 		l.heardStrain.Store(true)
+		if count == congestedPulse {
+			l.congestedTicks.Store(congestedHoldsTicks)
+		}
 	case op == opNotice && l.noticed != nil:
 		l.noticed(int(id), plan.Rough(count))
 	case op == opPressure:

@@ -17,6 +17,9 @@ import (
 // Larger writes relieve it, and it would be back with the small ones.
 const pressureHoldsS = 30.0
 
+// A router's word that it is congested outlasts the silence after which its link is given up.
+const congestedHoldsTicks = 60
+
 // dormantTicks outlast all that a link's watch remembers of its last use.
 const dormantTicks = 150
 
@@ -28,6 +31,8 @@ type vitals struct {
 	stirred   atomic.Bool
 	// silenced is set if the link was closed because its peer fell silent.
 	silenced, strained atomic.Bool
+	// congestedTicks counts down at a gate, from when its router last said that it is.
+	congestedTicks atomic.Int32
 	// At a gate: TCP's counts at the last tick, and the reach.LossReport that they led to.
 	resends      reach.Resends
 	sent, resent uint32
@@ -52,6 +57,9 @@ func (l *link) countPackets() reach.Loss {
 func (s *Stream) Loss() reach.LossReport {
 	return reach.LossReport{Link: reach.Loss(s.link.loss.Load()), Gate: s.link.gateLoses != nil && s.link.gateLoses.Load()}
 }
+
+// RouterCongested reports, at a gate, whether the stream's router has lately said that its own path is. It holds after the link has broken.
+func (s *Stream) RouterCongested() bool { return s.link.congestedTicks.Load() > 0 }
 
 func (l *link) peerStrained() bool { return l.strained.Load() || l.heardStrain.Load() }
 
@@ -90,8 +98,15 @@ func (l *link) tick(awakeTicks float64, strained, pressed bool, shared *reach.Sh
 	pulse := l.liveness.Tick(traffic, shared)
 	l.strained.Store(l.liveness.PeerStrained())
 	l.heardStrain.CompareAndSwap(traffic.PeerStrained, false)
-	if pulse || owes {
-		l.send(opPulse, 0, countOf(strained || l.handle == nil && shared.Congested()), nil)
+	if l.congestedTicks.Load() > 0 {
+		l.congestedTicks.Add(-1)
+	}
+	switch {
+	case !pulse && !owes:
+	case l.handle == nil && shared.Congested():
+		l.send(opPulse, 0, congestedPulse, nil)
+	default:
+		l.send(opPulse, 0, countOf(strained), nil)
 	}
 }
 
@@ -136,8 +151,8 @@ type links struct {
 	open    map[*link]struct{}
 	made    uint64
 	stopped bool
-	// slowPath is the latest reach.Reach.SlowPath.
-	slowPath atomic.Bool
+	// path is the latest reach.PathState.
+	path atomic.Uint32
 	// losing is reach.LossReport.Gate.
 	losing atomic.Bool
 }
@@ -182,7 +197,7 @@ func (s *links) watch(ctx context.Context, clk clock.Clock, own *strain.Monitor,
 				l.tick(awakeTicks, own.Strained(), pressed, &shared)
 			}
 		}
-		shared.Tick(s.slowPath.Load())
+		shared.Tick(reach.PathState(s.path.Load()))
 		for _, l := range watched {
 			if !l.judge(&shared) {
 				delete(s.open, l)

@@ -76,7 +76,7 @@ func (rt *Router) watchPath(nowS float64, trips []reach.ClientTrip) {
 	p, gates := &rt.path, rt.core.Reach
 	p.clients.Tick(trips)
 	worst := max(gates.Queue(), p.clients.Worst())
-	rt.links.SetSlowPath(gates.SlowPath())
+	rt.links.SetPathState(gates.PathState())
 	rt.Strain.SetQueued(worst.Pressed())
 	rt.metrics.gateQueueS.Set(gates.SiteS(gates.Queue()))
 	rt.metrics.clientQueueS.Set(gates.SiteS(p.clients.Worst()))
