@@ -41,10 +41,34 @@ Real processes: 20 machines, 2 routers and 866 requests, with one router's path 
 The drill's clients have keys, so most answers whose link was given up were joined again from the other router. With no key, each would have run again.
 A router that is cut off hands its keyed answers back within 2 s (`TestARouterThatIsCutOffHandsItsAnswersBackInTime`), up to 0.5 s later than before.
 
+## The first fix was not enough
+
+On 84 machines, with those rules, one router's host lost half of its cores to its hypervisor. Its echoes took 0.1 to 2.8 s, unevenly by peer. It gave up 171 links, and 574 of its answers ran twice, though all had keys.
+
+The records show that 559 of them were stopped by 188 gates within the same 0.7 s, and that every second run began after its first had stopped. So the repeats did not miss live runs: the runs were gone.
+A gate stops a keyed run that nobody has read for 3 s. About a fifth of the router's links seem to have stalled at once, and their clients reached another router up to 11 s after that time had run out.
+The rules above had not called this congestion, since under a quarter of the links were silent, and the usual round trip was 0.2 s. The router's own warning had stood for 30 s.
+
+- A router now marks its pulses from the moment that it refuses requests for its queue. No word gets through once a link has stalled.
+- A gate keeps the keyed runs of such a router for 13 s, as it does when it is short of CPU itself. The price is that an answer that is really cancelled then runs 10 s longer.
+- Beside that queue, one link that comes back from a silence is a sign of congestion, and the sign holds for as long as the queue stands. With a hold of 2 s, a stall of 2.5 s outlasted it.
+
+Real processes, with 12 machines: one router's path gets a round trip of 0.12 s and loses 12% of its packets, the router is paused three times, and a quarter of its links then stall for 3 s. The builds ran side by side, on three seeds.
+
+| | Links given up | Answers that ran twice | Late | Longest gap, s |
+|---|---|---|---|---|
+| 0.7.0 | 10, 7, 5 | 47, 30, 22 | 0, 0, 15 | 2.8, 2.9, 3.8 |
+| The first fix | 2, 1, 1 | 4, 6, 3 | 9, 7, 11 | 5.6, 3.1, 3.3 |
+| Both | **5**, 0, 0 | **31**, 0, 0 | 0, 10, 12 | 3.0, 3.1, 3.3 |
+
+**Waiting makes answers late that moving would have kept on time.** That is the trade, and a stall of 3 s is about its worst case. On the first seed the router moved its answers, in time. We did not trace why; a delay that holds steady for 2 s counts as distance, and no longer as a queue.
+The second fix has not run on separate machines.
+
 ## Not built, and what is left
 
 - **Pacing dials after a wide loss.** Links that are kept need no dial. Paced dials would slow the return from a real partition, and dials into it would use up the turns.
 - **The growth of the router's queue as a sign.** Its estimate leads by up to six times, so a step to 190 ms would have counted, and `faults/slow-island` needs its 0.5 s.
 - A step of over 1.2 s toward the gates outlasts their 2 s before any pulse can ask for patience. A queue that builds up does not.
 - If some links stay prompt for half a second while most bring nothing at all, that is an island as far as anyone can tell.
+- A gate's host that stalls for a second still has its answers moved, since the gap of 3 s leaves no time to find out whether it will be back.
 - A machine that dies while its router is congested is left after up to 4 s, which is past the gap.
