@@ -50,7 +50,7 @@ func TestARequestCommitsToTheFirstInOrderThatAcceptsWithinItsRound(t *testing.T)
 		r := s.begin(attempt.Spec{PromptTokens: 100})
 		s.reply(r, fleet.RefusedPrefill)
 		round := r.unreplied()
-		require.Len(t, round, 3)
+		require.Len(t, round, 2)
 		r.turnTo(round[1])
 		s.reply(r, fleet.Admitted)
 		require.Equal(t, proposing, r.State, name)
@@ -59,7 +59,7 @@ func TestARequestCommitsToTheFirstInOrderThatAcceptsWithinItsRound(t *testing.T)
 		assert.Equal(t, []*proposal{round[c.taken]}, r.open, "%s: the others are closed", name)
 		assert.Equal(t, round[c.taken].ID, r.Relay.Reserved, name)
 		assert.Equal(t, 2, r.Status().Search.Rounds, name)
-		assert.Equal(t, 4, r.Status().Search.Proposals, name)
+		assert.Equal(t, 3, r.Status().Search.Proposals, name)
 	}
 }
 

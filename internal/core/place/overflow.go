@@ -17,7 +17,7 @@ import (
 type bands struct{ firstShare, growth, hurryS float64 }
 
 var (
-	// A new request has little time. It passes 400 busy instances of a thousand in about 25 proposals, or 4 rounds.
+	// A new request has little time. It passes 400 busy instances of a thousand in about 25 proposals, or 6 rounds.
 	newBands = bands{0.0025, 0.15, 0.06}
 	// Recoveries come by the hundred, and have seconds. They take about 35, and leave fewer instances part full.
 	recoveryBands = bands{0.005, 0.05, 0.25}

@@ -46,8 +46,8 @@ func (s *Search) beginPass(leastWaitS float64) Result {
 		placer = j.Site.Placer
 	}
 	s.pass = pass{candidates: placer.Begin(j.NowS, request), leastWaitS: leastWaitS, waitsForHome: request.WaitsForHome, pressed: j.Pressed()}
-	if s.cost.Declines > 0 && !s.committed { // it asks again for room that it knows to be scarce
-		s.pass.round = round{width: retryWidth / 2, declined: true}
+	if s.cost.Declines > 0 && !s.committed { // it knows that room is scarce, so its first round is a later one
+		s.pass.round = round{width: firstWidth, declined: true}
 	}
 	s.pass.proposal = wire.Proposal{Proposal: proposal, Adapter: j.Adapter, Reasoned: j.Progress.Reasoned}
 	if s.phase != seekingWorker { // nobody comes back to a worker's run

@@ -19,10 +19,8 @@ import (
 const (
 	// The first round grows until the chance that all of it is declined is under firstMiss. It asks one gate while there is room to spare.
 	firstMiss, firstWidth = 0.25, 3
-	// A round that follows a decline is twice as wide as the last, from laterWidth. At most mostOpen proposals are open.
-	laterWidth, mostOpen = 3, 12
-	// A new request that searches again begins with retryWidth, which covers the first of its last resorts.
-	retryWidth = 4
+	// A round that follows a decline is half as wide again as the last, from laterWidth. At most mostOpen proposals are open.
+	laterWidth, mostOpen = 2, 12
 	// Silence does not show that instances are full, and more messages could lengthen it. So a round that follows only silence is
 	// sized as a first round is, and lasts twice as long as the last. It has at least silentWidth once so many gates are silent.
 	silentWidth = 2
@@ -64,7 +62,7 @@ type round struct {
 func (r round) next(roundS float64, silent int) (next round, leastWidth, mostWidth int) {
 	switch {
 	case r.declined:
-		width := max(2*r.width, laterWidth)
+		width := max(r.width+r.width/2, laterWidth)
 		return round{forS: roundS}, width, width
 	case silent > 0:
 		return round{forS: min(max(2*r.forS, roundS), reach.LongestWaitS)}, min(silent, silentWidth), firstWidth
