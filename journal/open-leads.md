@@ -128,7 +128,6 @@ Each bug's own file has more.
 - Real SGLang, GPUs, meters, OpenADR servers and systemd. HAProxy newer than 2.6.
 - 0.5.0 on separate machines, and a paused follower at ten times Larkspur.
 - A read-only mount, and two gates with one name and directory.
-- Crowds of thousands of handshakes.
 - A router that loses its plans in a cut, a router's data directory from another site, and over 2,000 grid calls of "now".
 - Since their fixes: a cap in a tool call's opening, `resume`'s limits on dialling and on a lost connection, and rejected prompts.
 - A password on `/v1/models` alone, and the new limits on starved links.

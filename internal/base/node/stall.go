@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/base/lobby"
@@ -84,8 +85,9 @@ type timedBody struct {
 	control  *http.ResponseController
 	conn     *conn
 	due, set time.Time
-	// owedBytes is set while the body is being read.
-	declaredBytes, owedBytes int64
+	// owedBytes is set while the body is being read. A proxy may still read it as its handler returns.
+	owedBytes     atomic.Int64
+	declaredBytes int64
 	// whole is set at the body's end, and handlerDeadline once the handler has set a deadline of its own.
 	whole, handlerDeadline bool
 }
@@ -113,9 +115,8 @@ func (b *timedBody) Read(into []byte) (int, error) {
 }
 
 func (b *timedBody) owe(bytes int64) {
-	if bytes != b.owedBytes {
-		b.conn.uploadingBytes.Add(bytes - b.owedBytes)
-		b.owedBytes = bytes
+	if before := b.owedBytes.Swap(bytes); before != bytes {
+		b.conn.uploadingBytes.Add(bytes - before)
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 
 // Most of a small write's cost is its packet, and the wake-up of its reader. So writes that come close together are given to the
 // kernel with word that more will follow, and are pushed out once the goroutines that are ready have had their turn.
-// The data is the kernel's all along: a close sends it, and so does the kernel itself if the process stands still for 0.2 s.
+// The data is the kernel's all along, and it sends it by itself if the process stands still for 0.2 s.
 
 // closeTogether is about what a busy node takes for one request. A wait that is no longer is likely to be shared.
 const closeTogether = 200 * time.Microsecond
@@ -50,4 +50,10 @@ func (q *quick) pushSoon() {
 	runtime.Gosched()
 	q.gathering.pushDue.Store(false)
 	_ = q.raw.Control(push) // it fails only once the connection is closed
+}
+
+// Close pushes first. If the peer has sent anything that is unread, a close resets the connection and drops what is unsent.
+func (q *quick) Close() error {
+	_ = q.raw.Control(push) // the close reports that it was closed already
+	return q.TCPConn.Close()
 }

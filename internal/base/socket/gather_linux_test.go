@@ -53,3 +53,18 @@ func TestRoundsGiveWayToASocketsReader(t *testing.T) {
 	rounds.Next() // the order within one round is the runtime's
 	assert.True(t, read.Load())
 }
+
+func TestAGatheredWriteLeavesBeforeAResettingClose(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // so that the close comes before the push
+	near, far := pair(t)
+	socket.GatherWrites(near)
+	_, err := far.Write([]byte("unread"))
+	require.NoError(t, err)
+	_, err = near.Read(make([]byte, 1))
+	require.NoError(t, err)
+	_, err = near.Write([]byte("goodbye"))
+	require.NoError(t, err)
+	require.NoError(t, near.Close())
+	got, _ := io.ReadAll(far) // the reset follows
+	assert.Equal(t, "goodbye", string(got))
+}
