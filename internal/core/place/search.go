@@ -89,6 +89,9 @@ type Candidate struct {
 	LastResort bool
 	// Avoided says that its gate failed a moment ago.
 	Avoided bool
+	// EndsRound says that no other should be asked with it. It seems empty, so it is likely to accept. Spare reservations on the empty
+	// instances that come next would turn other requests away from those, and have them wake still more.
+	EndsRound bool
 	// Overloaded says that requests for its pool have just been refused altogether.
 	Overloaded bool
 	// HasWorkers says that prefill workers serve the instance's model and revision.
@@ -182,9 +185,9 @@ type Search struct {
 	beganS, hurriedS float64
 	overflowed       position
 	last             lastResorts
-	// unansweredS is when its latest proposal that timed out left, or 0. heard is set once any has had its outcome.
+	// unansweredS is when its latest proposal that timed out left, or 0. declined is set once any has been declined.
 	unansweredS float64
-	heard       bool
+	declined    bool
 	// afarDrawn counts its proposals from afar.
 	afarDrawn int
 	// counted is set once the request is in the placer's demand.
@@ -320,6 +323,7 @@ func (s *Search) offer(nowS float64, chosen *instance, from source) Candidate {
 	candidate.Home, candidate.Grouped = from == fromHome || from == fromPrices && chosen == s.context.home, from == fromOpening
 	candidate.LastResort = from >= fromLastResort
 	candidate.Avoided = from == fromAvoided
+	candidate.EndsRound = from == fromOverflow && s.overflowed.cost >= empty && s.hurriedS == 0
 	candidate.Keep, candidate.Overloaded = s.context.keep, nowS < s.pool.overloadedUntilS
 	if s.request.Guest {
 		candidate.Overloaded = nowS < s.pool.overloadedUntilS-overloadedS+noGuestsS
@@ -539,8 +543,8 @@ func (s *Search) asked(candidate *Candidate) *instance {
 // A gate that did not answer is RefusedDown.
 func (s *Search) Heard(nowS float64, candidate Candidate, refusal fleet.Refusal, load plan.Load) {
 	asked := s.asked(&candidate)
-	asked.heard, asked.heardAtS, s.heard = load, nowS, true
-	candidate.declines.count(refusal)
+	asked.heard, asked.heardAtS = load, nowS
+	s.countOutcome(&candidate, refusal)
 	if refusal != fleet.RefusedDown {
 		asked.gate.repliedS = nowS
 	} else if nowS-candidate.askedS > timedOutS {
