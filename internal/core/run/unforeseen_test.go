@@ -108,7 +108,8 @@ func TestRoomIsKeptForARareDoubtfulPromptToBeLong(t *testing.T) {
 				second, _ = r.proposal(admit.Proposal{LastResort: true})
 			}
 			require.NotNil(t, second, "%s: nobody is refused for it", name)
-			r.End(r.now, &first.Run, fleet.CauseReservationLost)
+			require.True(t, r.Commit(r.now, &first.Run, plain)) // one that is never committed does not count
+			r.End(r.now, &first.Run, fleet.CauseAbandoned)
 			r.End(r.now, &second.Run, fleet.CauseReservationLost)
 		}
 		assert.Equal(t, 3, kept, name)
