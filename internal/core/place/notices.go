@@ -32,7 +32,8 @@ func (s *Search) noticed(nowS float64, lane plan.Role) *instance {
 	best, notices := -1, s.pool.notices
 	for at, n := range notices {
 		roomier := best < 0 || n.room.tokens > notices[best].room.tokens
-		if roomier && nowS <= n.untilS && s.placer.lane(nowS, n.instance) == lane && s.usable(nowS, n.instance) {
+		inLane := n.canary == 0 && s.placer.lane(nowS, n.instance) == lane
+		if roomier && inLane && nowS <= n.untilS && s.usable(nowS, n.instance) {
 			best = at
 		}
 	}

@@ -94,5 +94,8 @@ func TestANoticeIsFollowedOnceAndOnlyInALaneThatDeclines(t *testing.T) {
 	notify(1000)
 	assert.False(t, follows(0), "the prompt is too long for it")
 	notify(100_000)
+	placer.bySlot[noticedSlot].canary = 1
+	assert.False(t, follows(0), "a canary is in no lane")
+	placer.bySlot[noticedSlot].canary = 0
 	assert.False(t, follows(0.25), "it has lapsed")
 }
