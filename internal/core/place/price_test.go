@@ -74,6 +74,20 @@ func TestANewContextGoesWhereItPushesOutLeastAndFits(t *testing.T) {
 	assert.Equal(t, plan.Slot(26), candidate.Slot)
 }
 
+func TestOnlyASmallContextGathersBesideOthersAndOnlyWhereTheCacheHasRoom(t *testing.T) {
+	for _, c := range []struct {
+		tokens   int
+		crowding float64
+		gathers  bool
+	}{{15_000, 0, true}, {15_000, 0.1, false}, {contextTokens, 0, false}} {
+		shared := plan.Room{LeftTokens: 400, HeldShare: 0.3, SlackS: 20, TiedTurns: 3, Crowding: c.crowding}
+		placer, current := pricedSite(plan.Prices{ContextsOnly: true}, map[plan.Slot]plan.Room{20: shared, 22: {}})
+		current.Pools[fleet.Large].Prices.Packing = 0
+		_, candidate := firstOf(placer, nowS, Request{Class: large, PromptTokens: c.tokens, Returning: true})
+		assert.Equal(t, c.gathers, candidate.Slot == 20, "%+v", c)
+	}
+}
+
 func TestAPoolWithLanesPricesOnlyItsLongContextsAndKeepsThemOffPackedLanes(t *testing.T) {
 	placer, current := pricedSite(plan.Prices{ContextsOnly: true}, map[plan.Slot]plan.Room{20: busyRoom, 22: busyRoom})
 	current.Roles[22] = plan.Open

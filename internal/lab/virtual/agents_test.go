@@ -67,6 +67,29 @@ func TestASiteOfAgentsOffersAndHoldsItsCut(t *testing.T) {
 	})
 }
 
+func TestTheWholeOfferOfASiteOfAgentsIsFirmAndKeepsItsHits(t *testing.T) {
+	t.Parallel()
+	s := load(t, "agents", 0.05)
+	report := called(t, s, 400, scenario.Command{OfferShare: 1, ForS: 90})
+	cut := report.Commands[0]
+	assert.Empty(t, report.Violations)
+	assert.True(t, cut.Firm)
+	assert.Greater(t, cut.CutKW, 0.05*cut.BaselineKW)
+	assert.Greater(t, report.Cache.During.LongHitShare, report.Cache.Before.LongHitShare-0.05)
+}
+
+// Tied turns wake their homes, so it is the other work that packs, onto those instances.
+func TestASiteOfAgentsWithNoTierCutsWithoutLosingItsHits(t *testing.T) {
+	t.Parallel()
+	s := load(t, "agents/no-tier", 0.05)
+	report := called(t, s, 400, scenario.Command{CutKW: 100, ForS: 120})
+	cut := report.Commands[0]
+	agentsViolations("agents/no-tier").check(t, report.Violations)
+	assert.Zero(t, report.Requests.Refused)
+	assert.Greater(t, cut.MeanKW, 0.07*cut.BaselineKW)
+	assert.Greater(t, report.Cache.During.LongHitShare, report.Cache.Before.LongHitShare-0.05)
+}
+
 // A load over slow links keeps an otherwise idle engine from its first step for 2 s, which is well within the turn's target.
 func TestALoadFromATierIsNotTakenForASlowEngine(t *testing.T) {
 	t.Parallel()

@@ -1,0 +1,36 @@
+package forecast_test
+
+import (
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/ebbgate/ebbgate/internal/core/forecast"
+	"github.com/ebbgate/ebbgate/internal/core/forecast/forecasttest"
+	"github.com/ebbgate/ebbgate/profiles"
+)
+
+// withTiedTurns has 200 large instances, whose work would fit on a few. A share of them run a tied turn.
+func withTiedTurns(share float64) *forecast.Forecaster {
+	e := forecasttest.Site(profiles.Larkspur, 200, 0)
+	forecasttest.Start(e, forecasttest.AddFlow(e, forecasttest.Fixed, 0, 30, 1000, 300), 100, 100)
+	p := e.Pools[forecasttest.Large]
+	p.HasContexts, p.Tied = true, forecast.Tied{Exposure: -math.Log1p(-share), HeldTokens: p.HeldTokens(nil, 100), WorkShare: 0.8}
+	return forecaster(e)
+}
+
+func TestTheFewestInstancesIncludeThoseThatTiedTurnsWake(t *testing.T) {
+	assert.Less(t, withTiedTurns(0).Fewest(forecast.Allocation{}, forecast.Settled).Busy[forecasttest.Large], 20)
+	assert.InDelta(t, 0.4*200, withTiedTurns(0.4).Fewest(forecast.Allocation{}, forecast.Settled).Busy[forecasttest.Large], 5)
+}
+
+func TestWithNoPlansTiedTurnsWakeClosedInstancesBesideTheOpenOnes(t *testing.T) {
+	const open = 100
+	kw := func(share float64, unsteered bool) float64 {
+		return withTiedTurns(share).Power(forecast.Allocation{Busy: []int{open, 0}, Unsteered: unsteered}, forecast.Settled).Mean
+	}
+	wakeKW := withTiedTurns(0).Pools[forecasttest.Large].WakeW() / 1000
+	assert.InDelta(t, 0, kw(0.3, false)-kw(0, false), wakeKW, "a plan opens their homes")
+	assert.InDelta(t, 0.3*(200-open), (kw(0.3, true)-kw(0, true))/wakeKW, 3)
+}

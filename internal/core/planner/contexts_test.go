@@ -1,0 +1,71 @@
+package planner
+
+import (
+	"testing"
+
+	"github.com/fxamacker/cbor/v2"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/core/estimate"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/report"
+	"github.com/ebbgate/ebbgate/profiles"
+)
+
+func plannerOfAgents() (*Planner, *pool) {
+	p := New(Settings{Classes: fleet.DefaultClasses(), Prepare: true})
+	large := p.pools[0]
+	large.Typical = profiles.Larkspur(fleet.Large)
+	large.Profile = large.Typical
+	return p, large
+}
+
+// startTurns reports requests that are all alike, of which so many of ten have a context that is likely to return.
+func (p *pool) startTurns(keptOfTen int, forS float64) {
+	var state report.Instance
+	for at := range 10 {
+		state.Started = append(state.Started, report.Started{PromptTokens: 50_000, Answer: estimate.Means{Tokens: 300}, Kept: at < keptOfTen})
+	}
+	for range int(forS / plan.PeriodS) {
+		p.mix.learn(&state)
+		p.followContexts(plan.PeriodS)
+	}
+}
+
+func TestAPoolIsPricedByTheShareOfItsWorkThatIsLongContexts(t *testing.T) {
+	_, large := plannerOfAgents()
+	for _, step := range []struct {
+		keptOfTen           int
+		hasContexts, priced bool
+	}{{0, false, false}, {1, true, false}, {3, true, true}, {1, true, false}, {0, false, false}} {
+		large.startTurns(step.keptOfTen, 5*mixS)
+		assert.Equal(t, []bool{step.hasContexts, step.priced}, []bool{large.HasContexts, large.Priced}, "%d of ten", step.keptOfTen)
+	}
+}
+
+func TestASuccessorKnowsOfTheContextsAndTheTier(t *testing.T) {
+	leader, large := plannerOfAgents()
+	large.tier.learn(&report.Instance{Fetched: []report.Fetched{
+		{WantedTokens: 300_000, WaitS: 4.5}, {WantedTokens: 300_000, Counted: true, FoundTokens: 290_000},
+	}})
+	large.startTurns(9, mixS)
+	large.Tied.Exposure = 0.4
+	require.Greater(t, large.Far.Share, float32(0.9))
+	sent, err := cbor.Marshal(leader.Memory())
+	require.NoError(t, err)
+	var memory Memory
+	require.NoError(t, cbor.Unmarshal(sent, &memory))
+
+	successor, pool := plannerOfAgents()
+	successor.Restore(0, memory)
+	pool.followContexts(0)
+	assert.True(t, pool.Priced && pool.tier.Shared)
+	assert.Equal(t, large.Far, pool.Far)
+	assert.InDelta(t, 0.4, pool.Tied.Exposure, 1e-9)
+
+	restarted, pool := plannerOfAgents()
+	restarted.RestoreOld(memory)
+	assert.True(t, pool.tier.Shared, "or short prompts would wait for links again")
+}
