@@ -40,6 +40,10 @@ type shape struct {
 // shape prices the pool's traffic and sizes its lanes.
 func (a *Allocator) shape(p *forecast.Pool, busy int, uncut float64) *shape {
 	l := &a.Lanes[p.ID]
+	if p.Priced { // long contexts are kept off the packed lanes, which therefore fill as in any other pool
+		p = new(*p)
+		p.Priced = false
+	}
 	s := &shape{busy: float64(busy), uncut: uncut, trafficAgeS: a.f.TrafficAgeS}
 	if uncut < 1 {
 		l.CalmS = 0

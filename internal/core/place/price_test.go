@@ -80,9 +80,12 @@ func TestOnlyASmallContextGathersBesideOthersAndOnlyWhereTheCacheHasRoom(t *test
 		crowding float64
 		gathers  bool
 	}{{15_000, 0, true}, {15_000, 0.1, false}, {contextTokens, 0, false}} {
-		shared := plan.Room{LeftTokens: 400, HeldShare: 0.3, SlackS: 20, TiedTurns: 3, Crowding: c.crowding}
+		shared := plan.Room{LeftTokens: 400, HeldShare: 0.5, SlackS: 20, TiedTurns: 3, Crowding: c.crowding}
 		placer, current := pricedSite(plan.Prices{ContextsOnly: true}, map[plan.Slot]plan.Room{20: shared, 22: {}})
 		current.Pools[fleet.Large].Prices.Packing = 0
+		for slot := range current.Roles { // so that the other choice is an open instance that stands empty
+			current.Roles[slot] = plan.Quick
+		}
 		_, candidate := firstOf(placer, nowS, Request{Class: large, PromptTokens: c.tokens, Returning: true})
 		assert.Equal(t, c.gathers, candidate.Slot == 20, "%+v", c)
 	}
