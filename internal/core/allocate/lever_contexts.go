@@ -21,7 +21,8 @@ func contextsLever() *lever {
 			for id, f := range e.Flows {
 				if f != nil {
 					move := &a.Moves[id]
-					away := e.Pools[f.FirstPool].Away.Leaving(use) * f.MovableShare * f.ContextShare * (1 - move.Held)
+					move.Contexts = e.Pools[f.FirstPool].Away.Leaving(use) * f.MovableShare * (1 - move.Held)
+					away := move.Contexts * f.ContextShare
 					move.Away, move.Taken = move.Away+away, min(move.Taken+away, 1)
 				}
 			}

@@ -51,6 +51,8 @@ type Move struct {
 	To           int
 	// Held is the part of Taken that waits, and Away the part that leaves the area.
 	Held, Away float64
+	// Contexts is the share of the flow's long contexts that leave the area. Their part of the flow is in Away.
+	Contexts float64
 }
 
 // Share is how much of a flow the pool's Instances get.

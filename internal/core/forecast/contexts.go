@@ -47,8 +47,24 @@ func (p *Pool) kvFill() float64 {
 
 // HeldTokens is the KV memory that the pool's answers take with some moves, on so many busy instances.
 func (p *Pool) HeldTokens(moves Moves, busy float64) float64 {
-	load := p.SteadyLoad(moves)
-	return load.KVReads * min(load.TokenS(&p.Profile, busy), p.PerTokenS)
+	return p.heldTokensAfter(moves, busy, math.Inf(1))
+}
+
+// heldTokensAfter counts only the answers that begin within a horizon. Tied turns stay when other work leaves the area,
+// so it takes each flow to leave only as far as its long contexts do.
+func (p *Pool) heldTokensAfter(moves Moves, busy, horizonS float64) float64 {
+	tokenS := min(p.SteadyLoad(moves).TokenS(&p.Profile, busy), p.PerTokenS)
+	var load Load
+	for _, f := range p.Flows {
+		share := p.Share(f, moves)
+		if f.FirstPool == p.ID && int(f.ID) < len(moves) {
+			share += (moves[f.ID].Away - moves[f.ID].Contexts) * (1 - p.CanaryShare)
+		}
+		if share > 0 {
+			f.addComing(&load, horizonS/tokenS, share)
+		}
+	}
+	return load.KVReads * tokenS
 }
 
 // share of the instances run a tied turn, while the pool's answers hold so many tokens.
@@ -85,8 +101,7 @@ func (p *Pool) tiedWakesW(all, open *remains, a Allocation, horizonS float64) fl
 		return 0
 	}
 	count, busy, draining := float64(a.Awake(p)), float64(a.Busy[p.ID]), all.busy-open.busy
-	tokenS := min(p.SteadyLoad(a.Moves).TokenS(&p.Profile, max(busy, all.busy)), p.PerTokenS)
-	share := p.Tied.share(p.Coming(a.Moves, horizonS/tokenS).KVReads * tokenS)
+	share := p.Tied.share(p.heldTokensAfter(a.Moves, max(busy, all.busy), horizonS))
 	if a.Unsteered { // no plan opens the instances that they have woken, in place of others
 		return share * max(count-busy-draining, 0) * p.WakeW()
 	}

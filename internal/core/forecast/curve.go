@@ -67,14 +67,17 @@ func (f *Forecaster) Deepest(edited Allocation) *Curve {
 	return c
 }
 
-// fallError is modelError, or leavingError if some moves send a priced pool's work away.
+// fallError runs from modelError to leavingError, as long contexts become all of the work that some moves send away.
 func (f *Forecaster) fallError(moves Moves) float64 {
+	var awayS, contextsS float64
 	for id, move := range moves {
-		if flow := f.Flows[id]; move.Away > 0 && flow != nil && f.Pools[flow.FirstPool].Priced {
-			return leavingError
+		if flow := f.Flows[id]; move.Away > 0 && flow != nil {
+			workS := flow.Arriving.WorkS(&f.Pools[flow.FirstPool].Typical)
+			awayS, contextsS = awayS+move.Away*workS, contextsS+move.Contexts*flow.ContextShare*workS
 		}
 	}
-	return modelError
+	share := min(numeric.Ratio(contextsS, awayS), 1)
+	return numeric.Between(modelError, leavingError, share*share)
 }
 
 // At is power at any time ahead, noise included.

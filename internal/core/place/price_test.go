@@ -81,11 +81,13 @@ func TestOnlyASmallContextGathersBesideOthersAndOnlyWhereTheCacheHasRoom(t *test
 		gathers  bool
 	}{{15_000, 0, true}, {15_000, 0.1, false}, {contextTokens, 0, false}} {
 		shared := plan.Room{LeftTokens: 400, HeldShare: 0.5, SlackS: 20, TiedTurns: 3, Crowding: c.crowding}
+		// It is as loaded as such an instance is, so an empty one is otherwise the cheaper.
 		placer, current := pricedSite(plan.Prices{ContextsOnly: true}, map[plan.Slot]plan.Room{20: shared, 22: {}})
 		current.Pools[fleet.Large].Prices.Packing = 0
 		for slot := range current.Roles { // so that the other choice is an open instance that stands empty
 			current.Roles[slot] = plan.Quick
 		}
+		placer.loads[20] = plan.FullLoad / 2
 		_, candidate := firstOf(placer, nowS, Request{Class: large, PromptTokens: c.tokens, Returning: true})
 		assert.Equal(t, c.gathers, candidate.Slot == 20, "%+v", c)
 	}
