@@ -71,6 +71,8 @@ type Proposal struct {
 	Overloaded bool
 	// Stalled is set for a recovery that has already missed the recovery gap.
 	Stalled bool `cbor:",omitempty"`
+	// Further is set once it has asked its first few last resorts. Those keep their slack for it, so this instance need not.
+	Further bool `cbor:",omitempty"`
 	// InheritShare is how much of one instance's work each of the pool's others must take over when its largest machine fails.
 	// InheritRank spreads the pool's instances evenly from 0 to 1.
 	InheritShare, InheritRank float32
@@ -268,7 +270,7 @@ func (a *Account) Propose(nowS float64, proposal Proposal, current plan.Held, se
 func (a *Account) noteRefusal(nowS float64, proposal *Proposal, refused *Ticket, refusal fleet.Refusal) {
 	if proposal.Recovery && proposal.LastResort && proposal.Overloaded && refusal.Overload() {
 		a.yieldUntilS, a.yieldFor = nowS+yieldS, refusal
-		if refused.stalled && refusal == fleet.RefusedPrefill && a.firstShare(refused) > 1 {
+		if refused.stalled && !proposal.Further && refusal == fleet.RefusedPrefill && a.firstShare(refused) > 1 {
 			a.shutUntilS = a.yieldUntilS
 		}
 	}

@@ -87,6 +87,8 @@ type Candidate struct {
 	Grouped bool
 	// LastResort says that the request may be refused altogether if this proposal is.
 	LastResort bool
+	// Further says that it is a last resort after the first few, which are drawn from the emptiest instances.
+	Further bool
 	// Avoided says that its gate failed a moment ago.
 	Avoided bool
 	// EndsRound says that no other should be asked with it. It seems empty, so it is likely to accept. Spare reservations on the empty
@@ -321,7 +323,7 @@ func (s *Search) offer(nowS float64, chosen *instance, from source) Candidate {
 	candidate := s.candidate(nowS, chosen, from >= fromOverflow || from == fromPrices || from == fromIdle || from == fromCanary)
 	candidate.Solo = from == fromSolo || from == fromIdle
 	candidate.Home, candidate.Grouped = from == fromHome || from == fromPrices && chosen == s.context.home, from == fromOpening
-	candidate.LastResort = from >= fromLastResort
+	candidate.LastResort, candidate.Further = from >= fromLastResort, s.last.proposals > len(blindWindows)
 	candidate.Avoided = from == fromAvoided
 	candidate.EndsRound = from == fromOverflow && s.overflowed.cost >= empty && s.hurriedS == 0
 	candidate.Keep, candidate.Overloaded = s.context.keep, nowS < s.pool.overloadedUntilS

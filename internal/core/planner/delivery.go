@@ -73,8 +73,9 @@ func (p *Planner) describeDelivery(nowS float64, status *Status) {
 	status.DeliveredKWByCommand = map[string]float64{}
 	for _, order := range p.order.All() {
 		d := p.judge(nowS, order, wakingKW)
-		if p.contact.cutOff || starting > 0 { // work that no report shows may be taking back all that nodes do not hold the site to
-			d.deliveredKW = min(d.deliveredKW, max(order.CutKW, 0))
+		// Work that no report shows may be taking back all that nodes do not hold the site to. With nobody steering, that is not quite the whole cut.
+		if p.contact.cutOff || starting > 0 {
+			d.deliveredKW = min(d.deliveredKW, max(wholeShare*order.CutKW, 0))
 		}
 		if d.state == Holding {
 			holding = append(holding, order.CommandID)

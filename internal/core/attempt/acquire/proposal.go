@@ -93,6 +93,7 @@ func (s *Search) send(a *ask) {
 	proposal.Expect, proposal.Earlier = candidate.Expect, j.Cached.Read.In(candidate.Member.Instances[candidate.Index].Pool)
 	proposal.Overloaded = candidate.Overloaded || proposal.Recovery && s.wants.FoundNoRoom
 	proposal.Stalled = proposal.Recovery && (s.wants.Evicted || j.TokenlessS() > fleet.RecoveryGapS)
+	proposal.Further = proposal.Stalled && candidate.Further
 	proposal.Peers = j.Site.Overdue.OfPeers(j.NowS, candidate)
 	proposal.PlanVersion = j.Site.Plan().Version()
 	proposal.Packed = j.Packs() || proposal.Recovery && j.IsGuest() // a guest has only one search, so it cannot be choosy
