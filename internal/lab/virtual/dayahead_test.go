@@ -24,7 +24,7 @@ func TestADaysCeilingsAreEachMetAtTheirStart(t *testing.T) {
 
 func TestNoMachineWakesIntoTheNextCeiling(t *testing.T) {
 	t.Parallel()
-	const limitKW, secondS = 3600 * restScale, 900
+	const limitKW, secondS = 3200 * restScale, 1000
 	report := playRest(t, func(s *scenario.Scenario) {
 		s.DurationS = secondS + 150
 		s.Events = []scenario.Event{
