@@ -99,6 +99,12 @@ func ebbgate(t *testing.T, args ...string) (output string, exitCode int) {
 func startCluster(t *testing.T, edits ...func(*local.Options)) *local.Cluster {
 	t.Helper()
 	takeTurn(t)
+	return startClusterInTurn(t, edits...)
+}
+
+// startClusterInTurn is startCluster for a test that has taken its turn.
+func startClusterInTurn(t *testing.T, edits ...func(*local.Options)) *local.Cluster {
+	t.Helper()
 	options := local.Options{
 		Dir: t.TempDir(), ClockScale: 1, Seed: 1,
 		Fleet: scenario.Fleet{Large: 4, Small: 4, Machines: 2, Routers: 2, Controllers: 3},

@@ -32,10 +32,11 @@ type restingSite struct {
 	t *testing.T
 }
 
-const restClockScale = 8
+const restClockScale = 6
 
 func startRestingSite(t *testing.T) restingSite {
-	cluster := startCluster(t, func(o *local.Options) {
+	takeLargeTurn(t)
+	cluster := startClusterInTurn(t, func(o *local.Options) {
 		o.ClockScale, o.WakeFactor, o.Facility.StuckShare = restClockScale, 0.1, new(0.0)
 		o.Fleet = scenario.Fleet{Large: 6, Machines: 6, Routers: 1, Controllers: 3}
 		o.Edit = func(site *config.Config) { site.RestMachines = rest.InCuts }
@@ -140,7 +141,7 @@ func TestRestingMachinesOutliveTheLeaderAndWakeWithEveryControllerDown(t *testin
 		callOnce(t, http.MethodPost, s.Routers[0].URL+"/v1/chat/completions", s.APIKey, chatBody("large", 2))
 		page, _ := resting[0].Get(t.Context(), "/metrics") // It may still be booting.
 		return regexp.MustCompile(`ebbgate_gate_runs_total\{outcome="completed"\} [1-9]`).MatchString(page)
-	}, 3*patience, 4*poll, "a woken machine serves with no controller")
+	}, 4*patience, 4*poll, "a woken machine serves with no controller")
 
 	for _, controller := range s.Controllers {
 		require.NoError(t, controller.Start())
