@@ -45,16 +45,17 @@ func (d *dialer) dial(ctx context.Context, network, address string) (net.Conn, e
 		release()
 		return conn, err
 	}
-	return countedConn{socket, release}, nil
+	return &countedConn{socket, release}, nil
 }
 
-// countedConn still shows its socket, which package resume asks how far an upload has got.
+// countedConn still shows its socket, which package resume asks how far an upload has got. That also compares connections,
+// so this is used by pointer.
 type countedConn struct {
 	*net.TCPConn
 	release func()
 }
 
-func (c countedConn) Close() error {
+func (c *countedConn) Close() error {
 	defer c.release()
 	return c.TCPConn.Close()
 }

@@ -2,6 +2,7 @@ package load
 
 import (
 	"net/http/httptest"
+	"reflect"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -17,6 +18,7 @@ func TestADialerLeavesFilesForTheRecords(t *testing.T) {
 	d.most = newDialer().most
 	conn, err := d.dial(t.Context(), "tcp", server.Listener.Addr().String())
 	require.NoError(t, err)
+	assert.True(t, reflect.TypeOf(conn).Comparable(), "package resume compares connections")
 	require.NoError(t, conn.Close())
 	assert.EqualValues(t, 1, d.denied.Load())
 }
