@@ -1,14 +1,110 @@
 # Finding room without waking instances
 
-On separate machines, a busy site's cut fell from 1,200 kW to 274 once proposals to gates slowed (FS1, in [the first report](where-the-time-goes-0.7.md)). This entry has the cause, the designs that were built against it, and the plan for the winner.
-**The winner is not in the product yet.** It exists as a trial in virtual time, whose commits are listed at the end. All figures are from simulated accelerators, and none is from real processes.
+On separate machines, a busy site's cut fell from 1,200 kW to 274 once proposals to gates slowed (FS1, in [the first report](where-the-time-goes-0.7.md)). This entry has the design that replaced 0.7.0's search, what building it showed, and then the trial that chose it.
+All figures are from simulated accelerators, and from virtual time unless they say otherwise.
 
-## The choice
+## The design
 
-1. **Ask in rounds.** Several proposals are open at once, and a silent gate holds nobody up.
-2. **Gates say how much room they have:** to all routers with the plan, and to one router at once when an instance is crowded.
-3. **The planner steers by declines.** A pool whose gates decline often gets more instances, and work that can wait pays for them.
-4. **A closed instance wakes only when the open ones have been tried, or the request would be late.**
+1. **Ask in rounds.** Several proposals are open at once, and a silent gate holds nobody up (`attempt/acquire/round.go`).
+2. **Gates say how much room they have:** to all routers with the plan, in each reply, and to one router at a time when an instance is crowded (`room.go` and `notices.go`, in `admit` and `place`).
+3. **The planner steers by declines.** A pool whose gates decline often gets more instances, and work that can wait pays for them (`allocate/headroom.go`).
+4. **A closed instance wakes only when the open ones have been tried, or the request would be late** (`place/overflow.go`).
+
+These are one unit of the fleet at full size, with no flexible work, a round trip of 6 ms and a command at 120 s. Round trips and gates count refused requests too. The first run of each is from before most of the mends below, and the second, on another seed, is from after all of them.
+
+| | Command, kW | Mean, least second | Firm | Round trips | Gates asked |
+|---|---|---|---|---|---|
+| The whole offer. From 155 s the round trip is 25 ms, and a new 3% of machines are delayed by 500 ms every 5 s | 1,605; GS1 | 1,609, 1,568; GS2 | Yes; GS3 | 1.20; GS4 | 2.66; GS5 |
+| 90% of it, through the loss of the leader, the busiest router and two racks | 1,444; GR1 | 1,474, 1,362; GR2 | Yes; GR3 | 1.16; GR4 | 2.21; GR5 |
+| No cut, at 15,700 requests a second | | | | 1.11 | 1.46 |
+| No cut, at 6,000 | | | | 1.02 | 1.17 |
+
+The goals were an offer of 1,450 kW, all of it held, with at most 1.3 round trips and 2.5 gates. Nobody was refused in a cut. At 15,700 a second, 0.2% were refused, and none beside room.
+Larkspur's deepest cut at half size was 763, 754 and 765 kW at 10 s on three seeds, where it had been 750, 760 and 762.
+
+What is missed, and what it costs:
+
+- **At the whole offer a request asks more than 2.5 gates while the faults last:** 2.99 in the first run. The large pool needs 1.6, and the small pool 6 to 10. All waiting work is held by then, so the planner has no power left to buy room with.
+- **Five requests were late in that run.** They were sent in the last 40 ms before a delay of 500 ms began, so they were probably committed to machines that it then struck.
+- **In an impossible cut Larkspur asks 6.5 gates in 1.55 round trips,** where it asked 4.4 in as many. That and its deepest cut were measured while rounds still doubled.
+- **A short request takes a little more CPU.** In `bench/relay` at 500 a second, on a busy host, five alternating pairs gave 2 to 11% more, and one pair at 1,000 a second gave 20% less. Other changes are in those figures too. In the router's profile, finding room went from 17 to 20%.
+
+## Safety
+
+- **No second answer.** A proposal starts no work, and a request commits one reservation. The others are closed before it claims a key or commits. A reservation whose close is lost expires in `ReserveS`.
+  A gate files runs by id, and all of a guest's proposals may name the same one. So a guest's candidate waits while another proposal is open at its gate. The chaos test checks both rules at each step.
+- **No refusal while a gate may still accept.** Last resorts, other pools and the refusal wait until every open proposal has had its reply or its whole wait. Only a request that is about to be late begins its last resorts sooner.
+- **Rooms and notices are advice.** The gate still tests each proposal. Before a wake, a search asks the busy instances that are short by up to 0.3 s of reading, and before a refusal those that are short by up to 1 s.
+- **Dead gates are still found.** A proposal that is closed while silent leads to a ping.
+- **A roll from 0.7.0.** An old gate's room reads as unknown, and so does a plan's once it is 1 s old. A notice is a frame that an old router cannot read, so a gate sends one only on a link whose proposals have asked for them.
+  Old routers still wake instances by the clock, so the cut is safe from slow searches only once all routers are new.
+- **No goroutine or timer for a proposal.** The search keeps every time limit itself, so a shell needs one timer for a request. Only a proposal that waits for a new link has a goroutine.
+
+## What building it showed
+
+At half size, under the faults of the first row, rounds with headroom took 1.22 round trips and 2.90 gates. Room and notices made that 1.17 and 2.25.
+
+The trial had passed the shipped scenarios. The long tests, and a run on 84 machines, found these:
+
+| What went wrong | Why | The mend | Gain |
+|---|---|---|---|
+| When answers grew tenfold in an overload, 194 were late | A gate needs its peers' counts of overdue answers. A search had carried those of the gates that declined it, and now passes over most of them | A router's searches share the last 32 counts | As 0.7.0 on 32 runs |
+| A burst in a cut drew 551 kW for 538 | A wide round reserved many empty instances. Those turned the burst's other requests away, which woke more | A round has one empty instance, until the request would be late | Firm again. Two were not enough |
+| Prompts of fifteen times their apparent size made others late | Spare reservations counted toward doubtful prompts being common, which ends the room kept for them | One that is never committed does not count | Not measured by itself |
+| With 200 system prompts, 2,823 were refused | Room was needed for the whole prompt, though its group had cached most of it | A known opening needs any room at all in its group | 26 refused |
+| A conversation changed its revision ten times as often | Notices led to canaries | A canary is in no lane | As 0.7.0 on 12 seeds |
+| A long prompt that was refused had taken 197 round trips | It asked four gates, in two rounds, every 80 ms for up to 15 s | One round, and a pause of 2.5% of the time that is left | From 1.35 round trips a request to 1.30, and then 1.19, with no more refusals |
+| A surge had needless refusals on 17 seeds of 17, for 13 of 24 | Gates are less cautious with a last resort than their room shows | The allowance for a last resort is 1 s, and the trial's bound of 24 is gone | 9 of 17, at the same cost. An allowance of 2 s asked 2.65 gates for 1.83 |
+| On real machines a request asked 2.12 gates with no cut, with 0.17 declines | By their counts of rounds and proposals, about 7% of requests had passed over a gate that accepted, as lossy or lagging. That counted as a decline, and widened both the next round and all first rounds | Only a gate's own refusal counts. A router's own stall makes no gate lag, and a long context stays at a lossy home | Not yet measured on separate machines |
+| A request asked 2.35 gates at half size | Rounds doubled, from 3 | They grow by half, from 2 | 2.17 gates, and 1.19 round trips for 1.17 |
+
+Giving the last resorts of a long prompt to the instances with most room, in place of those with least load, changed nothing.
+
+The product also differs from the trial in these ways:
+
+- A round lasts for two round trips of the path, or 1.5 times the 90th percentile of replies, and then 10 ms. The trial's network had no jitter.
+- A round that follows only silence is narrow, and lasts twice as long as the last. A sudden slow network would otherwise be sent a hundred proposals for each request.
+- A notice carries no time. One that is late costs a decline, and its gate is soon avoided anyway. Notices leave at a gate's tick of 0.1 s.
+- Groups with named ranks give no room.
+
+## The loss of a rack
+
+A cut for 90% of the offer is firm only if it never dips by a tenth. The trial was firm in two runs of four that lost a rack, and so was 0.7.0. We killed eight racks of 25 machines, in a cut of 640 kW at half size, and followed every answer.
+
+**The dip is the power of reading the rack's contexts again.** A rack held 1.3 to 2.9 million tokens of the large pool. Reading a token on an instance that is awake anyway adds 0.07 ms at 930 W, or 65 mJ.
+A context of over about 30,000 tokens can be on time only on an empty instance, which then adds 2.3 kW. One loss came to about 190 kJ, and the dead rack saved 40 kW.
+
+**The least dip** has that energy spread evenly over the 2.8 s that the recovery gap leaves: 68 kW less 40, or 28. That loss gave 39. So placing recoveries perfectly could win back about a quarter.
+
+**Recoveries are placed well already.** Of 2,356 large answers that moved, 46 woke an instance, and three quarters of those had 29,000 tokens or more. Most of these instances then stayed awake, in place of the rack's own open ones.
+Short answers yield for up to 1 s, and so are read at the peak. Delaying them further would flatten it, but no request may be slowed to keep a cut.
+
+**Work that can wait may be slowed.** A router now charges each moved context to the credit of its pool's waiting work, for at most 3 s (`queue.ChargeMove`), which acts before any plan could.
+
+| Worst second of each loss, kW over the power before | |
+|---|---|
+| Without | 39, 48, 68, 37, 41, 55, 56, 64 |
+| With | 23, 29, 47, 35, 45, 31, 42, 40 |
+
+**That is no help once all waiting work is held.** On 84 machines it was, and a rack with 6.5 million tokens cost 176 kW of a command for 1,415, which was not firm. That is 27 kW for each million tokens, where virtual time gave 18 to 34 without the charge.
+Only a deeper aim or a smaller offer could bear it, and the planner has neither: aiming 2.5% deeper would make every cut less steady. From 3 to 6 s after a loss the cut is also about 6% too deep, until the rack's open instances are replaced.
+
+## The other faults of the first report
+
+**FS2, the lost request, is fixed.** A request read the queue on its client's path once, as it arrived. A repeat cannot be refused, so one that came through a queue of 160 ms paused, found the same reading, and paused again, for up to 600 s.
+Its heartbeats kept the client from leaving. That fits all that was seen: two routers, no error and no engine. The run recorded no queues, so the match is not proved. The path is now read at each try.
+
+**FS3, requests accepted too late, is fixed.** An empty instance admits without testing the deadline. So a router now refuses a request that others have turned away as busy, if even an empty instance could no longer serve it on time.
+On 84 machines that refused about 620 of 2 million, nearly all after another router had kept them for most of their time. The scorer counts them as refused beside room, which they were. A queue also counts as growing only after two ticks of growth, so a step to a longer path turns nobody away.
+
+**FS5, the congested router that drops its links,** has [its own entry](a-congested-router.md), and so has [the campus](a-campus.md).
+
+**FS12, the lower offer and fewer hits, came partly from stalls.** With 3% of machines paused for 0.3 s each second, half a unit's offer fell from 783 kW to 721, and long turns' hits from 69% to 56%. A keeper that seemed 4% slow lost its role and its contexts.
+[Prices](one-price-for-a-context.md) have since replaced keepers. On 84 machines the offer was then 5% under virtual time's, and long turns hit 69% of the time against 77%. We suspect the homes that were passed over as lossy.
+
+## The trial
+
+The design was chosen in virtual time, on a branch of 0.7.0. "The choice" below is that trial's winner.
 
 One unit of the fleet at full size is asked for its whole offer at 240 s. From 275 s the round trip to gates is 25 ms in place of 6, and a new 3% of machines are delayed by 500 ms each way every 5 s. Each cell has three seeds.
 
@@ -35,14 +131,7 @@ One unit of the fleet at full size is asked for its whole offer at 240 s. From 2
 | No cut, 6,000 a second: round trips; gates asked | 1.10 to 1.16 | 1.01 to 1.03; 1.16 to 1.31 |
 | Larkspur's whole offer under the same faults, kW, firm in every run | 1,603, 1,640, 1,668, with 3 to 13 refused | 1,604, 1,651, 1,636, with none |
 
-The goals were an offer of 1,450 kW, all of it held, with at most 1.3 round trips and 2.5 gates. What is missed, and what it costs:
-
-- **At the whole offer a request asks up to 3.7 gates,** and one seed takes 1.31 round trips. All waiting work is held by then, so the planner has no power left to buy room with.
-- **More work waits.** At half size 37% of it runs in the cut, where 80% would without steering. The scorer found no needless wait.
-- **The loss of a rack is no better.** With the leader, the busiest router and a rack killed in a cut for 90% of the offer, the least second is 88 to 95% of the command in both designs.
-  0.7.0 was firm in two runs of four, and so was the choice. The dip seems to be the power of reading the rack's contexts again, so the planner's margin must bear it.
-
-## How it was measured
+### How it was measured
 
 The traffic is one southern site of the fleet, with no flexible work. At half size it shows the fall, and its offer has settled by 60 s. So a trial costs 100 CPU-seconds, where a full-size run takes 455. At a fifth of the size the cut holds.
 `faults/slow-search` is the same drill on built-in traffic. At `--scale 0.5`, 0.7.0 holds 742 kW of 794.
@@ -50,7 +139,7 @@ The traffic is one southern site of the fleet, with no flexible work. At half si
 Delays apply to every proposal, reply, commit, release and notice. A reservation that is not wanted holds its room until the release has crossed the network. CPU is free, so more messages never lengthen a round trip, as they do on real machines.
 Round trips and gates are means over the requests that were committed. Messages are all those between routers, gates and a dispatcher, but for tokens and the directory. Runs stop 2 s after the command ends, so a request or two that is still being placed then shows as lost.
 
-## Why the cut fell
+### Why the cut fell
 
 **A search is given time, and not tries.** A large request may ask busy instances for 250 ms, and a small one for 60. It then goes to the empty ones, and 60 ms later to the emptiest in its router's own order.
 At 6 ms a small request gets ten tries. At 25 ms it gets three, and after one silent gate it gets none. A counter on each commit gave the step of the search that had found the instance.
@@ -79,7 +168,7 @@ In that worst case the choice is not firm either, for the rack's dip, and the sc
 
 No fault does it alone, and together they come near the real fall. That shows that they suffice, and not that the real run had just these. On real machines the round trip also grew with the load, from 4 to 17 ms, which virtual time does not model.
 
-## The options
+### The options
 
 | Switch | What it does |
 |---|---|
@@ -129,14 +218,14 @@ What each part gains in the choice, by leaving it out:
 | `LATE` | 3 wakes a second | |
 | `NORACK` | 2.14 gates, which is within the noise | |
 
-**Why not the smallest fix?** It holds the cut, and should be built first. But it spends a request's time on tries, so some are late, and a run with a late request does not count. It also holds back most waiting work.
+**Why not the smallest fix?** It holds the cut. But it spends a request's time on tries, so some are late, and a run with a late request does not count. It also holds back most waiting work.
 
 **Why not the dispatcher?** It finds room no better than notices do, with twice the messages and half a round trip more. It would also be a role that must fail over, on the path of every request.
 
 **Why not grants, with the body in the first message?** That design was not built. Under these faults, 2 to 4% of 0.7.0's requests met a gate that did not answer in time.
 If that message may have started work, the request must either wait and be late, or go elsewhere and run twice. Only a proposal that starts nothing can be given up freely. A notice is the harmless part of a grant: it says where room is, and holds none.
 
-## Wrong guesses
+### Wrong guesses
 
 - **We expected the wake rule to be most of the fix.** Alone it wins back half of the loss and makes requests late. With rounds it hardly matters, since a search is over long before the clock.
 - **We expected room in the reports to end most declines.** An open instance gets a request every 200 ms, so news that is 300 ms old says little. It earns its place near saturation, by telling long prompts where not to ask.
@@ -147,95 +236,7 @@ If that message may have started work, the request must either wait and be late,
 - **Room in prompt tokens means nothing where workers read the prompts.** Heeding it there was the one failure among 99 shipped scenarios, and it also broke a feed's ceiling on workers. Both pass without it.
 - **We blamed the real gates' unread tokens for part of the fall.** They made no difference. Neither did placing recoveries one at a time when a rack dies.
 
-## The campus
-
-A campus was not run. We ran its ratio of routers to gates, as if all 480 routers used every cell of 1,000 gates: 240 routers on half a unit.
-The choice stayed firm, at 1.22 round trips and 2.35 gates, but held back all waiting work, as it does with no notices. Each router then has too few of them. The dispatcher took 1.20 and 2.10.
-
-So the choice suits cells, if a router's requests mostly stay in one:
-
-- Give each router a home cell, with about 40 routers to 1,000 gates. A request with no context begins there. Notices, rooms and warm links then cost what they do in a unit.
-- Hash only conversations and handles over the whole roster. A turn asks its home alone, so it needs no notice, and its length earns it the time to dial.
-- A cell borrows by rounds. Once its own busy instances have been tried, a round adds busy ones from other cells, before any empty one. A gate with no link yet is never the only one in a round.
-- Each cell has its own headroom, since routers' shares are uneven.
-
-## Safety
-
-- **No second answer.** A proposal starts no work, and a request commits one reservation. The others are closed before it claims a key or commits. A reservation whose close is lost expires in `ReserveS`, as today.
-  A guest's run has an id that its first router chose, and a gate files runs by id. So a guest must never have two proposals open at one gate. The trial ran no fleet, and does not see to this.
-- **No refusal after work.** A request is refused only when no proposal is open, and its standing rises only at the commit. Neither rule changes.
-- **Rooms and notices are advice.** The gate still tests each proposal. Before a wake or a refusal, a search asks instances whatever they have said, unless they are short by more than 0.3 s of reading.
-- **A roll from 0.7.0.** Rounds need nothing of a gate. An old gate gives no room, which must read as "unknown" and never as 0. A gate sends notices only to a router that has asked for them, since an old one cannot read such a note.
-  An old leader sends no rooms and ignores declines. Old routers still wake instances by the clock, so the cut is safe from slow searches only once all routers are new.
-
-## The build plan
-
-Each step can land by itself, in this order. Check each with `faults/slow-search --scale 0.5` and the report's `searches`, and with a run of no cut for the 99th percentile.
-
-**1. The planner sees declines** (`admit`, `report`, `planner`, `allocate`).
-
-- `report.Instance` gains `Admitted`, the commits since the last report, and `Declined`, the proposals that failed `fit`. The pool's ratio fades over 1 s.
-- `Lanes.Headroom` is a share from 0 to 0.4. Under a limit it moves by `clamp(ln(ratio / 0.5), -1, 2) / 50` a second, and otherwise it falls at 1/50. It belongs in the successor's memory.
-- In `meet`, pack from the fewest with their headroom if that meets the aim, and otherwise between the fewest and that. So the cut always comes first, and the offer does not count on headroom.
-- The use of the Wait lever, and the backlog's spare power, are found for the aim less the headroom's `WakeW`. That holds from 10 s after a command, whether or not it has arrived. No more harmful lever is pulled for headroom.
-- The trial steered only under commands. Standing limits and feeds should get the same.
-- Status and metrics should show each pool's declines and wakes. The trial needed no term for wakes, and no change to the offer.
-
-**2. Wake only when late** (`place`, `reach`).
-
-- `place.Request` gains the time left and the round trip. A search leaves the busy instances when under 0.15 s and two round trips are left, counting 30% of what the prompt's length earns. It then has 2.5 round trips, and at least 60 ms, for the empty ones in their shared order.
-- Delete `bands.busyS` for new requests. `Path.noteGrowth` takes the lesser of the last two ticks' growth, doubled, as a bound. `TestACappedRouterPassesItsLoadOn` still passes.
-
-**3. Rounds** (`attempt/acquire`, `action`, `event`, both shells).
-
-- `pass` holds a list of open proposals, in order of preference. Each has an id, its candidate, when it left and when its round ends. It is open, accepted or closed.
-- `action.Propose` and its `Close` become notices with that id. The awaited action is `AwaitReplies{UntilS}`, which `Replied{ID}`, `Unanswered{ID}` or `Woke` answers. `Relay` names the id to commit.
-- A round ends after two of the path's round trips and 10 ms. After each event, take the first accepted proposal unless a better one is open and its round has not ended. If none is accepted and the round is over, begin the next, and leave the silent ones open.
-  When the search has no more candidates, wait for those before refusing.
-- A home is asked alone, for its whole wait, and so is an avoided gate. Workers are still asked one at a time. Recoveries use rounds.
-- `Search.Also` adds a candidate to a round. It never begins the last resorts or another pool, since those change what gates and the router believe. Each pool keeps each role's share of first-round declines, over the last 32 replies.
-- A proposal that is closed while it is silent and past its round must lead to a ping, or `reach` would no longer find dead gates. The trial lets the shell hear such a reply instead.
-- Land the bound of 24 last resorts with this. Rounds alone ask 4.2 gates near saturation, so step 4 should follow before a release.
-- Delete the rack's suspicion for new requests, and the short waits for proposals in `Search.wait`. `Brace` should go by the silent proposal's own time, and not by `askedS`.
-- The real router must send a round with no goroutine and no timer for each proposal. Measure a short request's CPU, since even with no cut it asks 1.2 gates where it asked 1.1.
-- The virtual shell must delay a release, and must not reuse a call that may still get a reply.
-
-**4. Room** (`admit`, `wire`, `plan`, `feed`, `place`).
-
-- `Account.RoomTokens` is the least slack of any ticket after the prompts that are owed, in prompt tokens, and at most the spare memory. It is 0 if the batch is full, or if a starved prompt would not fit. Write it from the parts of `allowsPrefill`, and not as a copy.
-- It goes in each reply and report, and in a table beside `Loads`. One byte on a logarithmic scale should do; the trial used exact counts.
-- A router believes a reply's room for one plan period, and takes each of its own proposals off. Lanes and overflow pass over an instance that is short of the prompt's greatest length.
-  If an empty instance would come next, the busy ones get a second pass with the allowance of 0.3 s. Last resorts after the first four have that allowance too.
-- Homes, recoveries and pools with workers ignore room. Groups were run only in their shipped scenario.
-
-**5. Notices** (`gate`, `gatelink`, `place`).
-
-- An instance is crowded for 3 s once its fading count of declines, over 3 s, reaches 2.5. Keepers and closed instances give no notice.
-- A crowded instance with room for 1,000 tokens has one notice out at a time. An admission uses it up, and the reply carries the next. Otherwise, 0.2 s after the last, the sweep sends one as a note to the router of one of the gate's last 16 proposals.
-- A notice has the instance, its room and the gate's clock, so that a delayed one can be dropped. A router keeps it for 0.2 s and uses it once.
-- A search takes the lane's notice with most room before its two choices, if that lane declines 15% of other proposals. An opening that has been seen before still goes to its group first.
-
-The constants were chosen by reasoning, and few were varied. A margin of 1,500 tokens on room gained nothing, and an allowance of 0.1 s did as well as 0.3.
-Most of the large pool's remaining declines are for memory, on Open instances. We suspect `unknownFits`, which depends on the request's kind, so that no single figure of room can foretell it.
-
-## The other faults of that run
-
-**FS2, the lost request, is fixed.** A request read the queue on its client's path once, as it arrived. A repeat cannot be refused, so one that came through a queue of 160 ms paused, found the same reading, and paused again, for up to 600 s.
-Its heartbeats kept the client from leaving. That fits all that was seen: two routers, no error and no engine. The run recorded no queues, so the match is not proved. The path is now read at each try.
-
-**FS12, the lower offer and fewer hits, comes from stalls.** With 3% of machines paused for 0.3 s each second, half a unit's offer fell from 783 kW to 721, and long turns' hits from 69% to 56%. On separate machines they fell by 16% and 7 points.
-Jitter and delayed routers changed neither. We first made long turns wait out a slow home or directory, which gained nothing.
-The planner weighs a keeper's measured speed at `speedWorth`, so a keeper that seems 4% slow loses its role and its contexts. With keepers that hold contexts counted as fast, hits were 69% again and the offer 746.
-So the planner should replace a keeper only for slowness that lasts, and a gate should leave a pause out of its measurement. The rest of the offer's fall is not traced.
-
-**FS3, requests accepted too late,** was only read. An empty instance admits without testing the deadline (`fitAlone`), and a router tests the time left only on a slow path (`outOfTime`).
-A router should refuse a request that others have turned away as busy, if an empty instance could no longer serve it on time. That belongs where step 2 computes the time left. Step 2's rule for growth also turns fewer requests away in the first place.
-
-**FS5, the congested router that drops its links,** was only read. When most of a router's links fall quiet together, `SharedFailure` takes it for an island, and gives each up after 0.5 s, sooner than a single one.
-A path that has slowed to 1 or 2 s looks the same. If the router's own queue was growing as the silence began, or any link still brings late bytes, it should keep its links as it does when both ends are short of CPU.
-It should tell gates so in its pulses, since they give up after 2 s. Dials after a wide loss should be paced. Rounds help only in that a proposal no longer needs a link to be given up.
-
-## The trial's commits
+### The trial's commits
 
 They branch from 0.7.0, and are in history but not in the tree. `TRY_FAN=1 go run ./cmd/roomtrial SCENARIO` turns a switch on. The choice also has `TRY_NOTICES_FROM=0.15 TRY_CROWDED=2.5`.
 
