@@ -136,7 +136,7 @@ func TestBadInputNamesItsCauseAndRecordsNothing(t *testing.T) {
 func TestEachWrongCredentialOnEachEndpoint(t *testing.T) {
 	withSite(t, func(t *testing.T, s site) {
 		routes := s.Node(s.leader).Server.Patterns()
-		require.Len(t, routes, 14)
+		require.Len(t, routes, 17)
 		for _, controller := range []string{s.leader, s.followers[0]} {
 			for _, route := range routes {
 				route = strings.NewReplacer("{id}", "a", "{selector}", "m1", "{name}", "m1").Replace(route)
