@@ -8,7 +8,8 @@
 
 **Fix.** What the last reading shows over the estimate comes off every claim at once. Steering still waits, since one spike would move flexible work for a minute.
 A first version used half the meter's band as the threshold, and fired on ordinary falls. It now also allows 0.4 s of the slope.
-A rise of 2% of the site stayed under that threshold, and status was 3 kW high (1040370). So a smaller excess counts too, once it has lasted about 2 s.
+A rise of 2% of the site stayed under that threshold, and status was 3 kW high (1040370). So a smaller excess was counted too, once it had lasted about 2 s.
+That rule was lost when a cut became three figures, and the test then passed by luck until searches changed. A smaller excess now counts by as much as it passes the meter's usual miss. That was not measured on random schedules.
 
 **Tests.** `TestARiseCountsAgainstACutFromItsFirstReading`, `TestOneSpikeIsNotSteeredBy`, `TestASmallRiseJustBeforeACutIsNotClaimed` and `TestLoadThatComesOnAsPowerFallsIsNotClaimed`.
 

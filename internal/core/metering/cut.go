@@ -82,7 +82,7 @@ func (e *Estimator) doubtKW() float64 {
 	}
 	riseKW := m.Shown.KW - e.Floor.kw() - e.SilentKW
 	if riseKW < m.bandKW(e.PowerKW())/2+2*m.Shown.LateKW {
-		riseKW = 0
+		riseKW = max(riseKW-m.Scatter*e.PowerKW()-2*m.Shown.LateKW, 0) // a smaller rise counts by as much as it passes the usual miss
 	}
 	return max(max(riseKW, e.switchedOnKW())-e.riseKW()-e.leastUnconfirmedKW, 0)
 }
