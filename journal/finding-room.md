@@ -10,12 +10,12 @@ All figures are from simulated accelerators, and from virtual time unless they s
 3. **The planner steers by declines.** A pool whose gates decline often gets more instances, and work that can wait pays for them (`allocate/headroom.go`).
 4. **A closed instance wakes only when the open ones have been tried, or the request would be late** (`place/overflow.go`).
 
-These are one unit of the fleet at full size, with no flexible work, a round trip of 6 ms and a command at 120 s. Round trips and gates count refused requests too. The first run of each is from before most of the mends below, and the second, on another seed, is from after all of them.
+These are one unit of the fleet at full size, with no flexible work, a round trip of 6 ms and a command at 120 s. Round trips and gates count refused requests too. These runs are from before most of the mends below.
 
 | | Command, kW | Mean, least second | Firm | Round trips | Gates asked |
 |---|---|---|---|---|---|
-| The whole offer. From 155 s the round trip is 25 ms, and a new 3% of machines are delayed by 500 ms every 5 s | 1,605; GS1 | 1,609, 1,568; GS2 | Yes; GS3 | 1.20; GS4 | 2.66; GS5 |
-| 90% of it, through the loss of the leader, the busiest router and two racks | 1,444; GR1 | 1,474, 1,362; GR2 | Yes; GR3 | 1.16; GR4 | 2.21; GR5 |
+| The whole offer. From 155 s the round trip is 25 ms, and a new 3% of machines are delayed by 500 ms every 5 s | 1,605 | 1,609, 1,568 | Yes | 1.20 | 2.66 |
+| 90% of it, through the loss of the leader, the busiest router and two racks | 1,444 | 1,474, 1,362 | Yes | 1.16 | 2.21 |
 | No cut, at 15,700 requests a second | | | | 1.11 | 1.46 |
 | No cut, at 6,000 | | | | 1.02 | 1.17 |
 
@@ -24,7 +24,7 @@ Larkspur's deepest cut at half size was 763, 754 and 765 kW at 10 s on three see
 
 What is missed, and what it costs:
 
-- **At the whole offer a request asks more than 2.5 gates while the faults last:** 2.99 in the first run. The large pool needs 1.6, and the small pool 6 to 10. All waiting work is held by then, so the planner has no power left to buy room with.
+- **At the whole offer a request asks more than 2.5 gates while the faults last:** 2.99. The large pool needs 1.6, and the small pool 6 to 10. All waiting work is held by then, so the planner has no power left to buy room with.
 - **Five requests were late in that run.** They were sent in the last 40 ms before a delay of 500 ms began, so they were probably committed to machines that it then struck.
 - **In an impossible cut Larkspur asks 6.5 gates in 1.55 round trips,** where it asked 4.4 in as many. That and its deepest cut were measured while rounds still doubled.
 - **A short request takes a little more CPU.** In `bench/relay` at 500 a second, on a busy host, five alternating pairs gave 2 to 11% more, and one pair at 1,000 a second gave 20% less. Other changes are in those figures too. In the router's profile, finding room went from 17 to 20%.
