@@ -90,7 +90,7 @@ func runGate(ctx context.Context, flags gateFlags) error {
 	if err != nil {
 		return err
 	}
-	n.Clock = n.Clock.Frugal(run.SweepS)
+	n.Clock = n.Clock.Frugal(2 * run.SweepS)
 	machine, err := n.Config.Gate(n.Name, flags.machineType)
 	if err != nil {
 		return err

@@ -12,7 +12,7 @@ import (
 )
 
 // watchS is how often an uplink judges its hub.
-const watchS = 0.05
+const watchS = 0.1
 
 // uplink keeps a stream to the best hub it can find. It leaves one hub only
 // when it holds a better one, so searching costs no reports and no plans.

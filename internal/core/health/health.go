@@ -25,7 +25,7 @@ const (
 	// CheckTimeoutS ends a check. A busy engine may be slow to answer one, and a hang is found sooner by its silence.
 	CheckTimeoutS = 5.0
 	// periodS spaces routine checks. One probe in identifyEvery also asks for the engine's model.
-	periodS       = 1.0
+	periodS       = 5.0
 	identifyEvery = 5
 	// As the silence that an engine is allowed runs out, its counters are read each quickScrapeS, and then a
 	// canary is sent. These are the shares of it that are left at each step, and that the canary must have had.

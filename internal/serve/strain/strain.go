@@ -19,7 +19,7 @@ import (
 const (
 	calmLagS = 0.010
 	fullLagS = 0.030
-	periodS  = 0.05
+	periodS  = 0.1
 	// One sample adds at most newestShare of longestLagS, so it takes three stalls within a second to strain a node.
 	longestLagS = 0.08
 	newestShare = 0.05
