@@ -69,3 +69,78 @@ The trial is `a1c868c9`, in history. `TRY_WHOLE`, `TRY_CELLS`, `TRY_FORWARD` and
 
 ## Joining
 
+0.2.0 took in 10,000 gates in 9 to 10 s, and 0.7.0 in 24. The leader's log showed why: it took exactly 341 gates each half second. The roster had moved into the ledger, whose entries
+are [bounded](roster-in-the-ledger.md#does-it-delay-a-command) so that none holds up a command. That is 682 gates a second, or 18 s for a campus on any hardware.
+
+A larger entry would have broken that bound. So up to eight now follow each other at once, commands pass between them, and routers get one roster for them all.
+
+| `bench/controller`, all on four cores, s | 0.7.0 | Now |
+|---|---|---|
+| 1,000 gates of 25 instances join 200 | 8.8, 8.4, 8.7 | **3.2, 4.6, 3.7** |
+| 1,000 gates of 5 join 1,000 | 3.6 | 4.2 |
+| 2,000 gates of 5 join 1,000 | 10.1, 10.9, 8.0 | **17.1, 17.1, 23.4** |
+
+The last row is worse. 3,000 stand-ins and their controllers need over four cores just to stay joined, and this release's take about a tenth more than 0.7.0's. Without the change to entries it took 12.0 and 20.4 s.
+**12,000 gates have not been run,** so the goals of 10 s, and of 0.2 s for a command, are not shown. The ledger now allows 5,400 gates a second. With 2,000 gates a command reached every node in 109 ms, and in 356 on 0.7.0, in one run each; nothing was changed for that.
+
+## An idle gate
+
+The goals were 5 ms of CPU a second and 30 MB. **Both are missed.** These gates have five simulated engines and two routers, and ran beside each other.
+
+| | CPU, ms a second | Resident, MB |
+|---|---|---|
+| 0.7.0 | 10.1 to 10.8 | 36 |
+| Now | 9.9 to 11.0 | 38 |
+| Engines checked every 5 s, not every second | 8.1 | 38 |
+| And the gate's timers at 10 a second, not 21 | 7.3 | 38 |
+
+The profile is flat: reading engines' metrics 19%, the scheduler's waking 17%, plans 9%, the runtime's monitor 9%, reports 5% and collection 4%. Not parsing unchanged profiles, and reusing the metrics' parser, took out about 7% by that profile, and cannot be seen in these runs.
+The two slower rows are `76c87746`, in history. They were not kept: the first delays the finding of a dead engine and of foreign work, and the second that of a dead controller or a shortage of CPU.
+What is left is five plans and five reports a second, each of which wakes a cold process. 5 ms needs a gate that says that it is idle, and is then sent and asked for less. That changes how soon a silent machine is found.
+Of the memory, 27 MB is the program's own pages, which gates on one host share. So only a smaller program for gates would reach 30.
+
+One cost did grow with the site. A gate asked the kernel about every link ten times a second, and a shared gate has a link from every router. The watch now passes over a link that has been idle for 15 s.
+4,000 idle links took 67 ms a second at both ends together, and take 12.
+
+## Reports and a plan
+
+The goal is 60 ms for 50,000 instances with caches, 50 pools and 500 feeds. **It is missed by about three times, and nothing was changed for it.**
+
+```sh
+go run ./bench/controller --virtual --scenario bench/campus/caches.yaml --scale 40 --pool-sets 25 --feeds 500
+```
+
+| CPU ms a period, on a busy host | Plan: mean, p99 | Reports | Both | Decoding, on other threads |
+|---|---|---|---|---|
+| 0.7.0, two runs | 118, 265; 132, 301 | 32; 34 | 150; 166 | 80; 89 |
+| Now, beside each | 125, 246; 141, 322 | 36; 41 | 161; 182 | 83; 96 |
+| With no feeds | 54, 176 | 36 | 90 | 86 |
+| And two pools | 31, 75 | 34 | 65 | 92 |
+
+The first harness renumbered every report's classes, which a site with one config never does. That made reports look 25 ms dearer with many pools.
+We had meant to speed up the reports' path outside the planner, but nine tenths of the reports' time is inside `estimator.Gate`. Decoding is dearer, and is already spread over cores.
+
+The plan, with what each part costs now by the profile. None of it is built, so the gains are bounds:
+
+| Part | ms | Change |
+|---|---|---|
+| `Allocator.Cap` | 44 | It sorts every instance's claim at each plan, though no feed is near its limit. Sum each feed's claims first, and rank only those on a feed that could bind |
+| `observeFeeds` | 17 | It visits each instance three times, in the order of feeds. Add up each machine's draw in the pool's own pass, and renew `survey` only with the roster |
+| The forecast's `drain` | 17 | It samples up to 4,096 instances of each pool, so 50 pools are sampled whole. Share one budget among them |
+| Reports | 36 | 45% is learning, which is by pool and could be done beside decoding. 13% is finding a gate by its name, which its seat's slot would spare |
+| The rest of a plan | 47 | Pools are independent until the allocator meets the limit |
+
+The first three would leave about 90 ms. So 60 by the clock also needs reports to be taken in on other threads.
+
+## Many sites
+
+The goal was a drill of 64 small sites for ten times the CPU of 8. **It takes 25 times:** 266 s against 10.7, where 0.7.0 took 424 against 9.9. Each ran once, beside other work.
+
+Two costs were cubic. A granter scanned every claim's grants at each ask, and status worked out every lease's share for each peer. Both are gone, and golden runs are unchanged.
+What is left is 4,032 pairs of sites, 72 times as many, at about 45 ms each. Answering asks is 29% of the drill, planning for peers 10%, and routers' pings and censuses 9%; no function has over 4% by itself.
+Remembering `Lendable` and `GuestRoom` for one plan would save up to 17%. Ten times needs fewer exchanges: a site that neither uses nor needs a peer could ask it once a second, not four times, or lease from only its nearest dozen.
+
+## The key table
+
+Its size already followed the leader's memory, up to a constant 5 million. It may now have 20 million, which is 100,000 keys a second. No table that large has been run.
+A controller of 0.7.0 would cut the capacity back to 5 million, drop the keys beyond, and let them run again if it came to lead. So the leader raises it only once every member of the ledger has this release's format.
