@@ -51,6 +51,24 @@ Its cost for each plan and roster also grows with the site, under the router's l
 
 **What windows cost.** With 6 routers, they cover 41% of the site and a loan at most doubles that at a time. Work is then packed before any call, so the baseline is 3% lower and the offer 16%. With 40 the offer is 4% lower, and with 480 the same.
 
+## Agents, and faults
+
+These are of the finished build, with prices, rooms and notices, on one seed. The main table's row for windows and 40 routers then gave 80% and 69%, on an offer of 6,639 kW.
+
+| | Gates | Reuse: before, in the cut | Offer, kW | Firm | Late |
+|---|---|---|---|---|---|
+| The first 360 s of `agents`, with a cut at 300 s | 1,000 | 71%, 80% | 850 | Yes | 0 |
+| The same at `--scale 3` | 3,000 | 71%, 79% | 2,623 | Yes | 1 of 556,900, which reached its engine in 1 ms |
+| 4,000 instances, with a router killed, an island, and 2% of machines killed and then paused | 1,000 | 76%, 69% | 2,237 | Yes | 0 |
+| The same | 4,000 | 76%, 69% | 2,217 | Yes | 0 |
+
+**The whole campus of agents has not been run, and would not end within an hour.** One unit took 107 CPU-seconds and 3.5 GB for those 360 s, and three took 378 and 9.5.
+So twelve, for the scenario's 1,505 s, need 6,300 to 7,700 s and over 38 GB. A site's drill is one goroutine, so 32 cores do not help.
+
+- Making reports is 27% of it, and `prefix.Cache.Crowding` alone 16%. Each machine's report is independent, so one phase's could be made in parallel, and taken in in order.
+- Advancing engines is 15%, and could be done for all machines at once before each phase.
+- With both, about 4,500 s are left. Ending at 960 s, five minutes after the last step, would make that 2,900. The whole scenario needs the site split among threads, as a fleet's sites are.
+
 ## A changed roster
 
 The work that grows with the site is `local.NewGates`. One caller does it outside the router's lock, while the others go on with the roster before.
