@@ -13,7 +13,7 @@ import (
 // to undo here. rest.Steward wakes it.
 func restLever() *lever {
 	return &lever{
-		name: "rest", harm: 100, actS: forecast.RestS + forecast.HeldFromS, undoS: 1,
+		name: "rest", harm: 100, actS: forecast.RestS, undoS: 1,
 		next: func(float64) float64 { return 1 },
 		tell: func(float64, *Routing) {},
 		weigh: func(e *forecast.Estimate) (most float64) {
@@ -37,7 +37,7 @@ func restLever() *lever {
 func (a *Allocator) RestLackKW() float64 {
 	// The fall must be in place soon after it can be. Running answers and cooling give more later, and milder levers then ease.
 	// It may begin after shutdownS, and must not run ahead of a command's ramp.
-	const aheadS, shutdownS = 150, 60
+	const aheadS, shutdownS = forecast.RestS, 60
 	limits := a.siteLimits()
 	for _, order := range a.order.All() {
 		if a.f.NowS < order.EndS {
@@ -64,11 +64,23 @@ func (a *Allocator) RestNeed(p *forecast.Pool) rest.Need {
 	homebound := d.each(func(l *lever) float64 { return boolUse(l.fine || l.inEveryCut) })
 	degraded := d.greater(homebound, d.only(a.chosen.uses, degrades))
 	return rest.Need{
-		Own:   max(p.SteadyFewest(d.pull(homebound).Moves), p.SteadyFewest(d.pull(degraded).Moves)) + float64(p.Pinned),
-		Here:  p.SteadyFewest(a.chosen.Moves) + float64(p.Pinned),
-		Cut:   p.SteadyFewest(a.inDeepestCut().Moves) + float64(p.Pinned),
-		Paced: briefShare * float64(a.Lanes[p.ID].Least),
+		Own:    max(p.SteadyFewest(d.pull(homebound).Moves), p.SteadyFewest(d.pull(degraded).Moves)) + float64(p.Pinned),
+		Cached: cachingInstances(p),
+		Here:   p.SteadyFewest(a.chosen.Moves) + float64(p.Pinned),
+		Cut:    p.SteadyFewest(a.inDeepestCut().Moves) + float64(p.Pinned),
+		Paced:  briefShare * float64(a.Lanes[p.ID].Least),
 	}
+}
+
+// cachingInstances is how many instances a pool of long contexts keeps awake for what they and their hosts have cached.
+// A machine that rests takes its part of the cache with it, and the turns that then miss need more instances than their work does now.
+// That shows only minutes later, too late to undo. tierShare is measured on one mix of agents (journal/resting-machines.md).
+func cachingInstances(p *forecast.Pool) float64 {
+	const tierShare = 0.5
+	if !p.Priced {
+		return 0
+	}
+	return float64(len(p.Instances)+p.Rest.Out) * (tierShare + (1-tierShare)*p.Tied.WorkShare)
 }
 
 func boolUse(pulled bool) float64 {

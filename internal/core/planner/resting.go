@@ -45,8 +45,9 @@ type resting struct {
 type machineRest struct {
 	state rest.State
 	// away is set if it has been ordered off, and its gate does not report an engine that serves. powered is set if it is known to be on.
-	away, powered bool
-	cleared       uint64
+	// settled is set once it has been off for long enough for a meter to show that.
+	away, powered, settled bool
+	cleared                uint64
 }
 
 // SetRests gives the ledger's rests for the next Step.
@@ -76,6 +77,7 @@ func (e *estimator) markRests(nowS float64) {
 		r.state = e.steward.State(m.name, up)
 		r.away = r.state != rest.Awake && r.state != rest.Closing && r.state != rest.Clearing && !up
 		r.powered = !m.silent(nowS) || (r.state == rest.Waking || r.state == rest.Stuck) && e.steward.Reading(m.name).Power == rest.PowerOn
+		r.settled = r.state == rest.Off && e.steward.SinceS(m.name) > shownS
 		if e.marked = e.marked || r.state != rest.Awake; !r.away {
 			e.serving = append(e.serving, m)
 		}
@@ -111,7 +113,7 @@ func (i *instance) awayDraw() metering.Draw {
 		draw.SilentLessW, draw.SilentMoreW = bootLeewayW*count, bootLeewayW*count
 	default:
 		draw.RestingW = idleW + i.pool.hostW*count
-		draw.SilentLessW = draw.RestingW
+		draw.SilentLessW, draw.OffW = draw.RestingW, boolShare(r.settled)*draw.RestingW
 		if r.state == rest.Waking || r.state == rest.Stuck {
 			draw.SilentMoreW = bootLeewayW * count
 		}
@@ -201,7 +203,7 @@ func (p *Planner) restNeed(pool *pool) rest.Need {
 		aside += boolShare(i.mayServe() && !i.resting)
 	}
 	aside = max(aside, 0)
-	return rest.Need{Own: need.Own + aside, Here: need.Here + aside, Cut: need.Cut + aside, Paced: need.Paced + aside}
+	return rest.Need{Own: need.Own + aside, Here: need.Here + aside, Cut: need.Cut + aside, Paced: need.Paced + aside, Cached: need.Cached}
 }
 
 func (i *instance) mayServe() bool {
@@ -217,6 +219,7 @@ func (p *Planner) restMachines(nowS float64) []*rest.Machine {
 	for at, m := range p.machines {
 		one := &all[at]
 		*one = rest.Machine{Name: m.name, Heard: !m.silent(nowS), Up: m.up(nowS), Empty: true, Cleared: m.rest.cleared}
+		one.Needed = p.roster.Members[at].Labels[rest.NeverLabel] == string(rest.Never)
 		one.Instances, counts = counts[:len(p.pools)], counts[len(p.pools):]
 		for _, i := range m.instances {
 			profile, count := &i.Hardware.Profile, float64(i.Hardware.Profile.Accelerators)
@@ -272,7 +275,7 @@ func (p *Planner) describeRests(site *rest.Site) {
 			counts[pool] += instances
 		}
 	}
-	var offKW, unshownKW, couldKW, sparedW float64
+	var offKW, unshownKW, couldKW, accelerators float64
 	p.closingKW = 0
 	for _, m := range site.Machines {
 		switch state := p.steward.State(m.Name, m.Up); state {
@@ -299,13 +302,13 @@ func (p *Planner) describeRests(site *rest.Site) {
 	status.CouldSaveKW = gain * couldKW
 	offered := status.Mode.Rests() && status.HookHeard && p.ledger.Records && !p.power.Blind()
 	for id, pool := range p.pools {
-		sparedW += float64(spare[id] * pool.Typical.Accelerators)
+		accelerators += float64(spare[id] * pool.Typical.Accelerators)
 	}
 	for id, pool := range p.pools {
 		pool.Rest.Spare, pool.Rest.Lacking = 0, max(int(math.Ceil(site.Keep[id].Least))-awake[id], 0)
 		if offered {
 			pool.Rest.Spare = spare[id]
-			pool.Rest.SavedW = offeredRestShare * 1000 * couldKW * numeric.Ratio(float64(pool.Typical.Accelerators), sparedW)
+			pool.Rest.SavedW = offeredRestShare * 1000 * couldKW * numeric.Ratio(float64(pool.Typical.Accelerators), accelerators)
 		}
 		if len(pool.all) > 0 && pool.name != unlisted {
 			reserve := site.Keep[id].Least
@@ -318,6 +321,27 @@ func (p *Planner) describeRests(site *rest.Site) {
 		}
 	}
 	p.restState = status
+}
+
+// whyRestsLack is the reason for a shortfall that only rests could meet, at a site whose machines may rest. Otherwise it is empty.
+func (p *Planner) whyRestsLack(order *plan.Order, dueKW float64) string {
+	status := p.restState
+	switch {
+	case status == nil || !status.Mode.Rests():
+		return ""
+	case p.stoppingKW > 0:
+		return "machines are being emptied and switched off; the cut deepens as they stop"
+	case p.cutAhead(order, plan.NoticeS).Mean >= dueKW:
+		return ""
+	case !status.HookHeard:
+		return "machines would have to be switched off, and the power hook does not answer"
+	case len(status.CouldRest) == 0:
+		return "the traffic needs more power than the command leaves, and no more machines may rest beside the reserve"
+	case p.ledger.HeldUntil.Sub(p.ledger.Now).Seconds()*p.steward.Settings().ClockScale <= rest.WorthS:
+		return "machines would have to be switched off, and the command ends too soon for that"
+	default:
+		return "machines are about to be switched off; the cut deepens as they stop"
+	}
 }
 
 // neededWithRests keeps an autoscaler from removing the instances that rest, or adding others in their place. While machines may rest,
