@@ -29,6 +29,7 @@ const (
 
 // affinity is what a placer remembers of recent requests.
 type affinity struct {
+	links                         links
 	recentTokens, returningTokens float64
 }
 

@@ -60,7 +60,27 @@ func (s *Search) crossesLinks(to *instance, far plan.Fetch) bool {
 	if s.request.Recovery != nil && s.pool.long(tokens) {
 		return 2*far.LoadS(tokens) < to.spec.Profile.PrefillS(float64(tokens))
 	}
-	return far.LoadS(tokens+queueTokens) < s.request.Class.FirstTokenS(tokens)
+	return far.LoadS(tokens)+max(far.LoadS(queueTokens), s.placer.affinity.links.queueS(s.placer.held.Plan)) < s.request.Class.FirstTokenS(tokens)
+}
+
+// links remembers the wait for a link under one plan.
+type links struct {
+	plan  *plan.Plan
+	waitS float64
+}
+
+// queueS goes by the pool with the slowest tokens, since all pools' loads share the links.
+func (l *links) queueS(current *plan.Plan) float64 {
+	if current == l.plan || current == nil {
+		return l.waitS
+	}
+	*l = links{plan: current}
+	for _, pool := range current.Pools {
+		if pool.Prices != nil {
+			l.waitS = max(l.waitS, float64(pool.Prices.Far.TokenS)*queueTokens)
+		}
+	}
+	return l.waitS
 }
 
 // probesTier reports whether the request is one of the few that still try a slow tier, or nobody would see it mend.

@@ -88,3 +88,13 @@ func TestARequestThatHasGivenUpALoadKeepsItsNewSalt(t *testing.T) {
 	request := Request{Class: large, PromptTokens: 3000, Found: prefix.Found{Salt: earlierSalt, Resalted: true}}
 	assert.Equal(t, plan.Passage{Salt: earlierSalt, Resalted: true}, passage(sharingSite(farFetch), request, "gate-4"))
 }
+
+func TestAPromptAllowsForOtherPoolsLoadsOnItsLinks(t *testing.T) {
+	crosses := func(others plan.Fetch) bool {
+		placer := sharingSite(plan.Fetch{Share: 1, TokenS: 5e-6})
+		placer.held.Plan.Pools[fleet.Small] = plan.PoolPlan{Prices: &plan.Prices{Far: others}}
+		return !passage(placer, readTurn(10_000), "gate-4").Resalted
+	}
+	assert.True(t, crosses(plan.Fetch{}))
+	assert.False(t, crosses(farFetch))
+}
