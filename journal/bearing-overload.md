@@ -1,63 +1,67 @@
 # A router past its capacity
 
-All figures are from `bench/relay`, with stand-in engines, on a shared AMD EPYC host whose load average was 30 to 120. They are noisy, and most are from two runs of 2 s steps.
-The load and two gates had only two cores. So that they could outrun the router, it shared its one core with a busy loop, and got about 0.7 of it.
+All figures are from `bench/relay`, with stand-in engines, on four cores of a shared AMD EPYC host whose load average was 20 to 80. The router had one core, and the load, a gate and a controller the other three.
+The same work took up to a quarter more or less from one minute to the next, so trust the shapes more than the figures. An answer is on time within 1 s, and steps are of 2 s.
 
 ```sh
-taskset -c 8,9 go run ./bench/relay --rounds 2 --machines 2 --gate-threads 1 --threads 1 --relay-cpus 7 --measure 2s \
-  --most-conns 1000 --other ebbgate-0.7.0 --run short/ebbgate,short/ebbgate-other --sweep 500,1500,4950,4950,6600,6600,1000,1000
+taskset -c 1-3 go run ./bench/relay --machines 1 --gate-threads 1 --threads 1 --relay-cpus 0 --measure 2s --most-conns 2000 \
+  --other /abs/ebbgate-0.7.0 --run short/ebbgate,short/ebbgate-other --sweep 3000,9000,9000,12000,12000,1000,1000
 ```
 
-Long prompts are `--tokens 4 --run agent+whole/ebbgate`. An answer is on time within 1 s.
+Add `/h2` for HTTP/2. Long prompts are `--tokens 4 --run agent+whole/ebbgate`, with no limit on connections.
 
 ## The problem
 
 Past its capacity 0.7.0 answered almost nobody, and stayed so for seconds after the load fell. A refusal came after the body was parsed. The mean lag took a second to rise.
 Each waiting request made a client of HTTP/1.1 dial, and all handshakes ran at once. The router's own lag also passed for a queue in its network.
 
-The goal is 75 and 55% of what 0.7.0 carries, at 1.5 and 2 times the router's own capacity, and to be whole within 2 s of the load falling.
+The goal is 75 and 55% of what 0.7.0 carries, at 1.5 and 2 times the router's own capacity, and to be whole within 2 s of the load falling. **Long prompts meet it. Short ones miss it in most steps.**
+
+| On time a second | 0.7.0 carries; the router now | Offered | 0.7.0 | Now | Of what 0.7.0 carries |
+|---|---|---|---|---|---|
+| Short, HTTP/1.1, three runs | 4,700; 6,000 | 9,000 | 0–402 | 2,482–3,571 | **53–76%** |
+| | | 12,000 | 0 | 1,565–3,230 | **33–69%**, median 50 |
+| Short, HTTP/2, three runs | 4,500; 5,000 | 7,500 | 0–500 | 953–4,829 | **21–107%**, median 48 |
+| | | 10,000 | 0–31 | 981–3,853 | **22–86%**, median 36 |
+| 400 KB, HTTP/1.1, two runs | 310; 500 | 750 | 0–21 | 365–534 | 118–172% |
+| | | 1,000 | 0 | 387–518 | 125–167% |
+| 400 KB, HTTP/2, two runs | 340; 450 | 750 | 0–75 | 389–429 | 114–126% |
+| | | 1,000 | 0 | 324–363 | 95–107% |
+| A cold start, short, HTTP/1.1 | | 3,000 | 197–549 | 2,284–2,661 | |
+
+The capacities are from one sweep, in a quicker minute than most of these runs. In every run nothing was refused or late from 2 s after the load fell, where 0.7.0 still refused 38% or more. No request of these runs failed or was reset.
+At most 8 short requests a second were late, and 20 long ones, but for 67 in one step as the load fell.
+
+nginx and HAProxy refuse nobody, and on these three cores the load could not fill theirs. In one run each they answered all of a cold start. At 10,000 and 12,000 short requests on HTTP/1.1, nginx answered 9,060 and 10,122, and HAProxy 4,251 and 88.
+On HTTP/2 both fell to 2,200 or less, and with 400 KB to between 226 and 558, with 0.5 to 0.9 of their core in use. Those falls are the load's and the engines', which a refusal spares.
 
 ## The roofline
 
-If a refusal costs a share r of an answer, a router offered x times its capacity can answer (1 − rx) / (1 − r) of it. Both goals need r under about 0.3.
-These costs are from the process's own accounting, on an unshared core, with every request refused.
+If a refusal costs a share r of an answer, a router offered x times its capacity can answer (1 − rx) / (1 − r) of it. Both goals need r under about 0.3. So a cheaper answer makes them harder, unless refusals get cheaper too.
 
-| Router's CPU, µs | Short, HTTP/1.1 | Short, HTTP/2 | 400 KB, HTTP/1.1 | 400 KB, HTTP/2 |
-|---|---|---|---|---|
-| An answer, near capacity | 180–200 | 225–255 | 2,350–2,750 | 2,700–2,950 |
-| Refused after parsing, as in 0.7.0 | 132, 139 | 199, 200 | 1,906 | 2,419, 2,340 |
-| By its headers, leaving the body unread | | | 1,175, with a new connection each time | |
-| **By its headers, in the handler** | 87, 87 | 154, 142 | 574, skipping the body | 952, 847 |
-| In the connection's reader, with prepared bytes | 35, 37 | | | |
+| Router's CPU near capacity, µs | An answer | A refusal in the handler | r |
+|---|---|---|---|
+| Short, HTTP/1.1 | 150–180 | About 50, of which the write is 12 | 0.3 |
+| Short, HTTP/2 | 170–210 | 75, with every request refused | 0.4 |
+| 400 KB, HTTP/1.1, on a slower host | 2,350–2,750 | 574, skipping the body | 0.2 |
+| 400 KB, HTTP/2, on that host | 2,700–2,950 | 850–950 | 0.3 |
 
-nginx relays a whole short answer in 47 to 98 µs here. The core was partly idle in these runs, which makes each request dearer: under overload a refusal in the handler works out at about 60 µs.
-So for short prompts the handler is at or past the limit of 0.3, and the reader is well within it.
+On that host a refusal after parsing, as in 0.7.0, cost 70 to 85% of an answer. One in the connection's reader, with prepared bytes, cost 35 µs against the handler's 87.
 
 ## What is built
 
-1. **Refusal by the headers** (`router/shed.go`), for requests that are plainly new. On HTTP/1.1 a body of up to 1 MiB is skipped, which keeps the connection.
+1. **Refusal by the headers** (`router/shed.go`), for requests that are plainly new. On HTTP/1.1 a body of up to 1 MiB is skipped, which keeps the connection. Where a class can wait, the body is read for its model, and not parsed.
 2. **Lowest priority first** (`strain.Triage`). The share to refuse is laid over the recent mix of priorities, priced by `Content-Length`. It has tests, but no benchmark.
-3. **Close samples of the lag** (`strain/surge.go`), every 5 ms once one is long. They count once the lag has stood for 0.1 s in a process that is itself busy, and can only add to the mean's refusals.
-4. **Handshakes that take turns** were built (`node/handshakes.go` at `7ec097d2`), and [taken out again](#why-handshakes-are-not-bounded). They got a fifth of the time while the router was behind, and a crowd stayed in the kernel's backlog. The next table was measured with them.
-5. **Three times the router's own lag is taken out of round trips** (`reach.networkPartS`).
-
-| On time a second | 0.7.0 carries | Offered | 0.7.0 | Now | Of what 0.7.0 carries | Goal |
-|---|---|---|---|---|---|---|
-| Short, HTTP/1.1 | 3,250 | 4,950 | 0–464 | 1,361–2,656 | 42–82% | 75%: missed in 3 steps of 4 |
-| | | 6,600 | 0 | 953–2,402 | 29–74% | 55%: met in one run of two |
-| Short, HTTP/2 | 2,700 | 4,000 | 88, 384 | 1,929, 2,098 | 71, 78% | 75%: one of two |
-| | | 5,400 | 0 | 1,444, 1,772 | 53, 66% | 55%: one of two |
-| 400 KB, HTTP/1.1 | 157 | 360–390 | 0 | 214–284 | 136–181% | Met |
-| | | 480–520 | 0 | 113–266 | 72–169% | Met |
-| 400 KB, HTTP/2 | 144 | 360–390 | 84 | 112–213 | 78–148% | Met, but as many can be late |
-| | | 480–520 | 7 | 95–143 | 66–99% | The same |
-
-Long prompts also gain from [quicker reading](reading-long-prompts.md), which raised the capacity to about 240. With the load back down, nothing was refused or late after 2 s, except for 400 KB on HTTP/2. 0.7.0 was still refusing most after 2 s, except twice on short HTTP/1.1.
-No request of these runs of the new build ended in a reset. A cold start at 1,500 a second answered all, where 0.7.0 answered 395 and 403. nginx and HAProxy were not past their capacity: both carried 6,600.
+3. **Close samples of the lag** (`strain/surge.go`), every 5 ms once one is long. A lag that the router's own full cores caused is kept out of the mean that refuses, so refusals end with the surge.
+4. **Three handshakes in each round of the scheduler** (`node/handshakes.go`), the newest first. A request that has waited half of its first token's time for one is refused.
+5. **A bound on the uploads of one connection** of HTTP/2, while the router has no idle time. They wait at the client, in flow control, where no lag shows them.
+6. **Writes that come close together share a packet** (`socket/gather.go`), by `MSG_MORE` and a push. net/http writes a reply on HTTP/2 in three pieces. A buffer of our own would have changed what a close and a deadline mean.
+7. **Fewer collections when there is much to scan,** as with thousands of connections.
+8. **Three times the router's own lag is taken out of round trips** (`reach.networkPartS`).
 
 ## Each change by itself
 
-The trial's build (`105e0ce6`) has a switch for each in `EBBGATE_X`. These are short prompts on HTTP/1.1, on time a second, in two runs.
+The first trial's build (`105e0ce6`) has a switch for each in `EBBGATE_X`. These are short prompts on HTTP/1.1, on time a second, in two runs on 0.7 of a core.
 
 | Build | Cold start at 1,500 | 4,000 | 5,400 | Refused in the next 2 s, at 1,000 |
 |---|---|---|---|---|
@@ -70,55 +74,45 @@ The trial's build (`105e0ce6`) has a switch for each in `EBBGATE_X`. These are s
 
 Early refusal gives the goodput, the turns give the cold start, and close samples give the recovery. The change to round trips shows no gain above the noise in steps this short, so it rests on its unit test.
 
+| Later change | Load | Without | With |
+|---|---|---|---|
+| Handshakes by rounds (`0e74a37d`) | A cold start at 3,000 | 0.7.0's 197–549 | 2,063 |
+| The bound on uploads, then of 4 MiB | 400 KB on HTTP/2 at 700, two steps | 353, 206, and up to 150 late | 401, 412, and none late |
+| | Late a second, 2 to 4 s after that load fell | 312 | 0 |
+| The router's own lag kept out of the mean | Short at 8,000, four steps on HTTP/1.1 | 993–3,828 | 1,527–4,243 |
+| | On HTTP/2 | 935–2,452 | 2,093–3,588 |
+| Gathered writes, with two timers and a goroutine fewer | CPU for a short answer on HTTP/2, side by side | 300, 326 µs | 292, 305 µs |
+
+The collector's pace was not measured by itself. It took 15 to 20% of an overloaded router before, and 1 to 5% in two profiles after.
+
+## Why handshakes go by rounds
+
+The first design (`7ec097d2`) gave handshakes a fifth of the time while the router was behind. Streams on HTTP/1.1 each need a connection, so a jump from 300 to 1,200 a second needs over a third of a core for them.
+They waited beside an idle core, were accepted, and up to 222 a second were late. It was taken out again.
+
+A count for each round leaves no core idle: in a router with nothing else to do, rounds take microseconds. `runtime.Gosched` cannot mark a round, since Go runs a goroutine that has yielded before it looks at its sockets. So `socket.Rounds` goes through the poller.
+In that jump no stream is late now. But 171 a second were refused in its first 2 s, against 12 by 0.7.0, in one run each with six handshakes a round.
+One, three and six a round gave the same cold start within the noise. Three leaves handshakes about a tenth of an overloaded router.
+
 ## What failed
 
-- **Turns alone** (`8ffb23da`) left thousands of accepted connections waiting, and collecting their stacks took a third of the router. At 4,000 a second from cold, with no limit on connections, it never recovered.
-  With the crowd left in the backlog (`c1840d30`) it answered 1,100 to 1,650 after 4 s. nginx did not recover in that test.
+- **Turns alone** (`8ffb23da`) left thousands of accepted connections waiting, and collecting their stacks took a third of the router. A connection that waits now has no goroutine.
+- **A yield after each write on HTTP/2** (`1d05aad4`, without `noyield`) was to let frames collect. It made each refusal stay for three rounds, so streams ran out and the client dialled thousands of connections: 19 to 556 answers a second, against 5,500.
+- **Growing the handler's stack at once, more garbage for a small heap, and huge pages** (the same commit) each changed a refusal's cost by under 5%, side by side. 1,000 streams a connection showed nothing above the noise.
 - **A surge that lasted while any sample was long** was kept alive by collections, and refused 5 to 15% at a third of capacity.
-- **Close samples in place of the mean** collapsed in their one run, perhaps through the load's own fault. Taking the larger of the two is never more lenient than 0.7.0.
-- **Ignoring all delay while strained** would have hidden a full network from a router that was barely strained. It was dropped by argument.
-- **The first comparisons measured the load generator.** With no limit on connections, its own handshakes filled its two cores, even against prepared refusals. Hence `--most-conns`.
+- **Close samples in place of the mean** collapsed in their one run. The mean now stays for a lag that others cause.
+- **The first comparisons measured the load generator.** With no limit on connections, its own handshakes filled its cores, even against prepared refusals. Hence `--most-conns`.
 
 A fixed budget of CPU was not built. It cannot see a core that others take, as [starvation](starvation.md) found, and the lag prices work by what it really took.
 
-## Why handshakes are not bounded
-
-With the turns, streams on new connections of HTTP/1.1 were accepted after their wait, and were then late. A resume or a balancer's probe on a new connection waited too.
-These runs are on an idle host, with one core for the router, and a jump from 300 to 1,200 streams a second. Each cell gives the three steps of 3 s.
-
-| Late, a second | Runs |
-|---|---|
-| 0.7.0 | 0, 0, 4; 0, 0, 0 |
-| With the turns | 206, 121, 0; 54, 222, 0; 60, 0, 0; 5, 0, 0 |
-| The same build without them | 0, 0, 0; 0, 0, 0 |
-
-Goodput was the same within the noise. A late answer breaks a promise, and a collapsed cold start is no worse than 0.7.0's, so the turns stay out until their wait counts against the first token.
-
-Without the turns, on that idle host, short prompts gave these in three runs of 2 s steps, with at most 1,000 connections. The router is quicker there than in the first table, and the steps go further.
-
-| On time a second | 0.7.0 carries about | Offered | 0.7.0 | Now | Of what 0.7.0 carries |
-|---|---|---|---|---|---|
-| HTTP/1.1 | 4,500 | 7,500 | 75–1,020 | 2,605–3,109 | 58–69% |
-| | | 10,000 | 0 | 1,430–2,617 | 32–58% |
-| | | 1,000, just after | 35–503 | 868–1,067 | |
-| HTTP/2 | 3,500 | 5,500 | 0–25 | 1,732–3,234 | 49–92% |
-| | | 7,500 | 0 | **350–440** | 10–13% |
-| | | 1,000, just after 10,000 | 0–4 | **64–230** | |
-
-So the goals are missed for short prompts, and on HTTP/2 a router still collapses at twice its capacity.
-
 ## What stands in the way
 
-- **Streams on HTTP/1.1 gain nothing,** and a cold start still collapses, since handshakes are not bounded.
-- **Long uploads on one connection of HTTP/2 queue where the lag does not see them,** probably in flow control. Requests are admitted and then wait up to 6.6 s, and the backlog outlasts the load by over 2 s.
-- **Some requests are still read before they are refused:** those with a caller's own idempotency key, those of a key that may wait, and all at a site with a class that may wait. Priorities do not order those refusals.
+- **net/http's price for a request.** On HTTP/2 about 60% of a refusal is its own: a goroutine, two maps of headers, and three frames that each pass through three goroutines. Our part has no item over 8%.
+  A server of our own on `x/net/http2`'s framer might refuse in under 10 µs (assumed), and would also make [heartbeats](quiet-streams.md) nearly free. It would put flow control and the defences against floods in our hands, so it was not built.
+  A filter before net/http is no simpler, since it must follow HPACK's table and both windows.
+- **On HTTP/1.1 a refusal in the reader** gave half as many answers again (`reader`, above). It needs to know that net/http holds no part of a pipelined request, which no interface tells.
+- **Go's client of HTTP/1.1 dials for every request that waits,** and never cancels a dial. A cold start at half of capacity so makes 2,000 handshakes where 200 would do, and 10 to 20% are refused for 2 s.
+  With no limit on connections, a cold start at 10,000 a second filled the load's own cores. The router then answered almost nobody for 6 s, and 91 requests a second failed in one step, probably as the lobby closed connections that still waited.
+- **Some requests are still parsed before they are refused:** those with a caller's own idempotency key, and those that may wait. Priorities do not order those refusals.
 - Refusals by the headers have no class or lengths in the request log.
-
-## The plan
-
-1. Bring back the handshakes' turns. Count a connection's wait in the backlog and for its turn into `UnreadS` of its first request, and refuse one that can no longer be on time. Check it on streams.
-2. Refuse in the reader on HTTP/1.1. The trial (`node/reader.go` at `105e0ce6`) checks no key and counts nothing. Let the handler leave the last request's `Authorization`, rank and prepared reply on the connection.
-   The reader then refuses a request whose headers came in one read, with the same credential and no header of a repeat, tenant or origin. All else goes to `net/http`. It must still give a request ID, and add to the tally and the log.
-3. For HTTP/2, bound the declared bytes that are being uploaded while the process has no idle time. A short refusal there needs a frame-level reader, or a cheaper `net/http`.
-4. Look a caller's key up by its header before the body. Move the choice between waiting and refusing with it, when `attempt/acquire` is replaced; `Spec.Screened` is the only tie to that package.
-5. Repeat the tables on an idle host with a whole core for the router, four times the cores for the load, and three runs each.
+- The tables need repeating on an idle host, with more cores for the load.

@@ -1,27 +1,37 @@
 # What a long prompt costs a router and its gate
 
-The goal is 2 ms of CPU for an agent's turn of 400 KB, at router and gate together. **It now takes 5.2 ms, from 7.4, so the goal is missed.**
-All figures are from three cores of a Xeon whose other hardware threads were busy, with stand-in engines. Compare them with each other, and trust them to about 15%.
+The goal is 2 ms of CPU for an agent's turn of 400 KB, at router and gate together, and under 2 ms added to its first token. **It takes 3.9 ms and adds 5, so both are missed.** Engines are stand-ins.
 
 ## End to end
 
-`go run ./bench/relay --machines 1 --threads 1 --gate-threads 1 --rate 60 --tokens 10 --run agent/ebbgate,...` gave these medians and ranges of three alternating runs.
+`go run ./bench/relay --machines 1 --threads 1 --gate-threads 1 --relay-cpus 0 --tokens 10 --run agent/ebbgate,...` gave these medians and ranges of three alternating runs, on four cores of an AMD EPYC host with a load average of 60 to 80.
 
-| | Router, ms | Gate, ms | Together, ms | Median first token, ms |
-|---|---|---|---|---|
-| 0.7.0 | 4.0 | 3.4 | 7.4 (7.2 to 7.4) | 13.7 |
-| Now | 3.2 | 2.0 | 5.2 (4.8 to 5.3) | 8.7 |
-| Now, with a prompt of 2 KB | 1.1 | 1.1 | 2.2 (2.0 to 2.4) | 1.9 |
-| nginx | | | 1.0 (0.9 to 1.0) | 3.7 |
-| nginx, with a prompt of 2 KB | | | 0.7 (0.5 to 0.7) | 0.7 |
-| Messages, 0.7.0 | 6.4 | 3.5 | 9.9 (8.6 to 10.1) | 18.1 |
-| Messages, now | 4.3 | 1.9 | 6.2 (6.0 to 7.3) | 11.2 |
+| | CPU at 200 a second, ms | CPU at 30 a second, ms | Median first token at 30 a second, ms |
+|---|---|---|---|
+| 0.7.0 | 5.7 (5.6–5.9) | 7.6 (6.9–7.8) | 9.5 (8.2–10.8) |
+| Now | 3.9 (3.8–3.9): router 2.2, gate 1.7 | 5.9 (5.7–6.0) | 7.2 (7.1–7.5) |
+| nginx | 1.0 (0.9–1.0) | 1.5 (1.4–1.5) | 3.4 (2.8–3.5) |
+| HAProxy | 1.2 (1.1–1.2) | | |
+| No relay | | | 2.1 (1.8–2.5) |
 
-So at this low rate 2.2 ms has nothing to do with the prompt: it is the request, its ten tokens and the nodes' idle work. The prompt's own cost fell from about 5.2 ms to 3.0, where nginx's one hop takes 0.35.
+## The roofline
+
+These are from profiles at 300 a second, in ms a turn.
+
+| Part | Router | Gate | Could it go? |
+|---|---|---|---|
+| The kernel: four passes through sockets, and all small messages | 0.45 | 0.35 | No |
+| AES: three passes | 0.25 | 0.10 | No |
+| Clearing new memory, and copies | 0.14 | 0.26 | About half |
+| Reading the prompt | 0.52 | 0.06 | About half |
+| Looking its 100,000 tokens up in the prefix cache and the directory | | 0.10 | Some |
+| The rest: placement, messages, ten tokens, collection and idle work | 0.64 | 0.60 | It is [a short request's](#a-short-request) |
+
+So 1.15 ms is spent before a byte is looked at, and two hops at nginx's price would be the whole goal. It cannot be met on this host while a prompt passes through both a router and a gate under TLS.
 
 ## Each change by itself
 
-`BenchmarkAgentPrompt` in `chat` reads 400 KB of Go source in 201 messages. These are medians of five alternating runs, and each row of a node adds to the one before.
+`BenchmarkAgentPrompt` in `chat` reads 400 KB of Go source in 201 messages. These are medians of five alternating runs on a busy Xeon, and each row of a node adds to the one before.
 
 | Node | Change | ms |
 |---|---|---|
@@ -40,29 +50,34 @@ The gate's search cost 1.4 ms on the relay's text, and 5.3 on this package's, wh
 The copy in registers gained nothing that this host could show. Its use of `hex.Decode` at first accepted a broken surrogate pair, which the outline's property test caught.
 The old benchmark repeated one line, so the processor learned every branch.
 
-## What we expected, and what is left
+The next changes were measured on the EPYC host, with two sites side by side on the same cores.
 
-We expected decoding to be nearly all of the router's time. It was 45%, and the walks through the outline were as much.
-
-| Part of the router's 1.14 ms | ms | Least that it could take |
+| Change | Gain, ms a turn | Kept? |
 |---|---|---|
-| Checking and decoding strings | 0.60 | About 0.05, at the 8 GB/s that is usual for a scanner with vector instructions (assumed) |
-| Three walks through 201 messages: rules, order and size | 0.30 | One walk, about 0.1 |
-| Hashes of the prefixes and the opening | 0.10 | 0.04, at xxHash's 10 GB/s (assumed) |
-| UTF-8, JSON's syntax and the count of items | 0.10 | Nothing, if the scanner did them |
+| Decode strings with AVX-512 (`unescape_amd64.s`) | 0.21, 0.22 of the router's 2.1. The benchmark goes from 0.51–0.55 to 0.38–0.41 | Yes |
+| Room for a commit in front of its body, which spares the gate a copy | 0.05, by the profile | Yes |
+| 128 MB of garbage between collections, in place of 32 | 0.04 at the router, and 0.15 at the gate | No: every busy gate would hold 100 MB more |
+| Huge pages | Nothing, and 4% of a short request | No |
 
-In a running router the same work takes 1.75 ms, since the body and the decoded text are not in the cache.
+The assembly is 60 instructions, since Go's own vector package is still an experiment. It finds escapes as simdjson does, and stops at anything but the simple ones, where the Go code takes over.
+That code does all the work on other processors, and one test holds both to `encoding/json`. We had expected 0.5 ms, but much of decoding was waiting for memory.
+
+Bodies are not pooled. A real one lives for seconds, so a pooled buffer would be as cold as a new one, and one that was given back too soon would show a prompt to another key.
+
+## What is left
 
 | Option | Gain | Why not yet |
 |---|---|---|
-| Hash the JSON as it is written, and decode nothing | 0.09 ms, measured by leaving the copies out. Perhaps 0.3 with cold caches | Blocks are cut by decoded length, so two prompts that share only the start of a message would stop matching |
-| A scanner in assembly | About 0.5 ms | Go's own vector package is still an experiment |
-| Send an engine its body in parts, without the gate's copy | 0.25 ms | The code that edits a body for llama.cpp takes one slice |
+| One walk through the messages, in place of three | About 0.15 ms | The rules, the order and the size are separate code, which is easier to check |
+| Send an engine its body in parts, without the gate's copies | 0.15 ms | The code that edits a body for llama.cpp takes one slice |
 | The digest of a keyed request from the outline | Up to 0.2 ms | Only keyed requests pay it |
-| One outline for both the estimate of memory and the parse | 0.6 ms, for a body with over 10,000 commas and brackets | Not met at 400 KB of code. Larger prompts and JSON do meet it |
+| One outline for both the estimate of memory and the parse | A second decoding, for a body with over 10,000 commas and brackets | Not met at 400 KB of code |
+| Send a gate only the new text | About 0.6 ms, less 0.25 for SHA-256 (assumed) | The gain is small within a site. [Between sites](sending-only-new-text.md) it is built |
 
-All of those together would leave over 1.5 ms for the prompt. The rest is two more passes of TLS, the link's copies, the kernel and collection, which no parser can remove.
+## A short request
 
-**Sending only the tail** would remove the link's share, about 0.8 ms by the profiles, and nearly all the bytes between sites. It would not spare the router's parse: a conversation's turns reach different routers, so none has the last turn.
-The router would have to take a keyed hash that a client cannot forge at each message's end. SHA-256 of 400 KB costs about 0.25 ms (assumed), and the prefix chain's xxHash is not fit for that.
-The summary already gives a gate the place of the messages in the body, so a gate could join a kept start to a tail without parsing either. Within one site the net gain is about 0.5 ms. It pays between sites.
+The goal is 0.4 ms. At 3,000 a second on this host it takes 0.41 to 0.46 ms, **as 0.7.0 does** (0.41 to 0.44), where nginx and HAProxy take 0.09. At 500 a second both releases take about 0.95, and nginx 0.2.
+The 0.75 ms that set the goal was from a slower host, so coming near it here is no gain. Near capacity, gathered writes help: a router carried 6,000 a second, against 0.7.0's 4,700.
+
+The profile is flat. System calls are a quarter, allocation and collection an eighth, and the parse, CBOR and net/http about a tenth each at either node.
+The parse takes under 10 µs in `BenchmarkShortPrompt`, and about 20 in a running router. So much of the cost is probably caches that are cold for each request, which this virtual machine has no counters to show. Only less code on the path, or fewer wake-ups, would change that.
