@@ -91,7 +91,7 @@ The first design (`7ec097d2`) gave handshakes a fifth of the time while the rout
 They waited beside an idle core, were accepted, and up to 222 a second were late. It was taken out again.
 
 A count for each round leaves no core idle: in a router with nothing else to do, rounds take microseconds. `runtime.Gosched` cannot mark a round, since Go runs a goroutine that has yielded before it looks at its sockets. So `socket.Rounds` goes through the poller.
-In that jump no stream is late now. But 171 a second were refused in its first 2 s, against 12 by 0.7.0, in one run each with six handshakes a round.
+In that jump no stream is late now. But 171 a second were refused in its first 2 s, against 12 by 0.7.0, in one run each.
 One, three and six a round gave the same cold start within the noise. Three leaves handshakes about a tenth of an overloaded router.
 
 ## What failed

@@ -34,7 +34,7 @@ The least for 50,000 streams is then 62,500 frames of 11 bytes a second, in abou
 | Every 0.8 s for a stream with no key, and 0.5 s with one | Only a keyed request can go on at another router. The manual promises one a second |
 | No question to the kernel on HTTP/2 | net/http always reads such a connection, and sees its end |
 | A round of the scheduler after each 100 heartbeats | A burst of thousands would be taken for an overload |
-| A gate stops polling a stream that has been quiet for 1.2 s | It read each socket 20 times a second. Four gates filled a core at 7,500 streams, and take 0.6 at 50,000 |
+| A gate stops polling a stream that has been quiet for 1.2 s | It read each socket 20 times a second. That was three quarters of its CPU. Four gates now take 0.6 cores at 50,000 streams |
 
 At 12,500 streams with a token every 4 s, heartbeats that were only grouped by connection took 0.69 cores, of which the searches were a fifth. Holding the write, with the slower beat and a write deadline that moves every 10 s, took 0.46 (`803ff27e`). Those three were not measured apart.
 

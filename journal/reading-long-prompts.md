@@ -77,7 +77,7 @@ Bodies are not pooled. A real one lives for seconds, so a pooled buffer would be
 ## A short request
 
 The goal is 0.4 ms. At 3,000 a second on this host it takes 0.41 to 0.46 ms, **as 0.7.0 does** (0.41 to 0.44), where nginx and HAProxy take 0.09. At 500 a second both releases take about 0.95, and nginx 0.2.
-The 0.75 ms that set the goal was from a slower host, so coming near it here is no gain. Near capacity, gathered writes help: a router carried 6,000 a second, against 0.7.0's 4,700.
+The 0.75 ms that set the goal was from a slower host, so coming near it here is no gain. In one sweep a router carried 6,000 a second, against 0.7.0's 4,700, probably by gathered writes and fewer collections.
 
 The profile is flat. System calls are a quarter, allocation and collection an eighth, and the parse, CBOR and net/http about a tenth each at either node.
 The parse takes under 10 µs in `BenchmarkShortPrompt`, and about 20 in a running router. So much of the cost is probably caches that are cold for each request, which this virtual machine has no counters to show. Only less code on the path, or fewer wake-ups, would change that.
