@@ -10,22 +10,22 @@ All figures are from simulated accelerators, and from virtual time unless they s
 3. **The planner steers by declines.** A pool whose gates decline often gets more instances, and work that can wait pays for them (`allocate/headroom.go`).
 4. **A closed instance wakes only when the open ones have been tried, or the request would be late** (`place/overflow.go`).
 
-These are one unit of the fleet at full size, with no flexible work, a round trip of 6 ms and a command at 120 s. Round trips and gates count refused requests too. These runs are from before most of the mends below.
+These are one unit of the fleet at full size, with no flexible work, a round trip of 6 ms and a command at 120 s. Round trips and gates count refused requests too. The first run of each is from before most of the mends below, and the second, with the same trace and other faults, is from after all of them. The rows with no cut have one run.
 
 | | Command, kW | Mean, least second | Firm | Round trips | Gates asked |
 |---|---|---|---|---|---|
-| The whole offer. From 155 s the round trip is 25 ms, and a new 3% of machines are delayed by 500 ms every 5 s | 1,605 | 1,609, 1,568 | Yes | 1.20 | 2.66 |
-| 90% of it, through the loss of the leader, the busiest router and two racks | 1,444 | 1,474, 1,362 | Yes | 1.16 | 2.21 |
+| The whole offer. From 155 s the round trip is 25 ms, and a new 3% of machines are delayed by 500 ms every 5 s | 1,605; 1,608 | 1,609, 1,568; 1,613, 1,571 | Yes; yes | 1.20; 1.23 | 2.66; 2.48 |
+| 90% of it, through the loss of the leader, the busiest router and two racks | 1,444; 1,448 | 1,474, 1,362; 1,485, 1,408 | Yes; yes | 1.16; 1.16 | 2.21; 1.85 |
 | No cut, at 15,700 requests a second | | | | 1.11 | 1.46 |
 | No cut, at 6,000 | | | | 1.02 | 1.17 |
 
-The goals were an offer of 1,450 kW, all of it held, with at most 1.3 round trips and 2.5 gates. Nobody was refused in a cut. At 15,700 a second, 0.2% were refused, and none beside room.
+The goals were an offer of 1,450 kW, all of it held, with at most 1.3 round trips and 2.5 gates. Nobody was refused in a cut. The racks' losses left 25 and 16 answers with contexts too long to be read within the recovery gap, and no other late. At 15,700 a second, 0.2% were refused, and none beside room.
 Larkspur's deepest cut at half size was 763, 754 and 765 kW at 10 s on three seeds, where it had been 750, 760 and 762.
 
 What is missed, and what it costs:
 
-- **At the whole offer a request asks more than 2.5 gates while the faults last:** 2.99. The large pool needs 1.6, and the small pool 6 to 10. All waiting work is held by then, so the planner has no power left to buy room with.
-- **Five requests were late in that run.** They were sent in the last 40 ms before a delay of 500 ms began, so they were probably committed to machines that it then struck.
+- **At the whole offer a request asks more than 2.5 gates while the faults last:** 2.99 and 2.81, in 1.23 and 1.27 round trips. A short prompt needs 1.5 in the large pool, and 5.5 in the small one. All waiting work is held by then, so the planner has no power left to buy room with.
+- **Five requests were late in the first of those runs,** and none in the second. They were sent in the last 40 ms before a delay of 500 ms began, so they were probably committed to machines that it then struck.
 - **In an impossible cut Larkspur asks 6.5 gates in 1.55 round trips,** where it asked 4.4 in as many. That and its deepest cut were measured while rounds still doubled.
 - **A short request takes a little more CPU.** In `bench/relay` at 500 a second, on a busy host, five alternating pairs gave 2 to 11% more, and one pair at 1,000 a second gave 20% less. Other changes are in those figures too. In the router's profile, finding room went from 17 to 20%.
 
