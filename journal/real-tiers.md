@@ -13,7 +13,7 @@ The design rests on two things: that keys stay apart in a tier, and that loaded 
 | Ours, on vLLM's interface for connectors, with vLLM's block hashes | Yes, since the salt is in the first hash | Yes, and the count agrees to the token with what the model read | No marks. The gate's count of found tokens is within 5% of the earlier turn, and a moved answer's prompt is read once |
 
 So the count belongs to vLLM's scheduler, and holds for any connector. The salt belongs to the connector, and cannot be assumed.
-The first store matches only whole prompts, so I had to write the second. Later releases ship one like it, `OffloadingConnector`. I could install neither those nor LMCache. The planner's record and the new salts were not run against vLLM, only against simulated engines over HTTP.
+The first store matches only whole prompts, and none that is one token past a whole block. If a gate's trial prompt had such a length, the trial would miss its leak. I had to write the second. Later releases ship one like it, `OffloadingConnector`. I could install neither those nor LMCache. The planner's record and the new salts were not run against vLLM, only against simulated engines over HTTP.
 
 The trial in virtual time had missed these:
 

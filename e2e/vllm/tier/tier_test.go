@@ -6,6 +6,8 @@ package tier_test
 
 import (
 	"fmt"
+	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -91,24 +93,36 @@ func TestAContextFollowsItsConversationThroughAStoreThatHeedsSalts(t *testing.T)
 	assert.Less(t, read(broken), moved.promptTokens+100, "a moved answer's prompt is read only once")
 	assert.Zero(t, viaSite("zenith", "stranger", conversation).cachedTokens)
 
-	first := viaSite("third", "first-turn", conversation)
-	assert.Equal(t, want, first.text, "so it had no mark")
-	home, other := engines[0], engines[1]
-	if home.PromptTokensRead(t, "first-turn") == 0 {
-		home, other = other, home
+	// A router waits only briefly for a directory, and a busy host can make it miss one reply. So several conversations share a home.
+	const sharers = 3
+	var first answer
+	var home *vllm.Engine
+	saltsAt := map[*vllm.Engine][]string{}
+	for sender := 0; len(saltsAt[home]) < sharers; sender++ {
+		salt := fmt.Sprint("sender-", sender)
+		first, home = viaSite(salt, "first-"+salt, conversation), engines[0]
+		assert.Equal(t, want, first.text, "so it had no mark")
+		if home.PromptTokensRead(t, "first-"+salt) == 0 {
+			home = engines[1]
+		}
+		saltsAt[home] = append(saltsAt[home], salt)
 	}
 	home.Kill()
 	require.Eventually(t, func() bool { return counter(t, site, "ebbgate_gate_engine_up") == 1 }, time.Minute, 100*time.Millisecond)
 	conversation = append(conversation, openai.AssistantMessage(first.text), openai.UserMessage(vllm.Ramble(20)))
-	second := viaSite("third", "second-turn", conversation)
-	assert.Equal(t, afresh(other, conversation), second.text)
-	assert.Greater(t, second.cachedTokens, first.promptTokens-16, "loaded tokens count as cached")
-	assert.Equal(t, second.promptTokens-second.cachedTokens, read("second-turn"))
+	want = afresh(engines[1-slices.Index(engines, home)], conversation)
+	for _, salt := range saltsAt[home] {
+		second := viaSite(salt, "second-"+salt, conversation)
+		assert.Equal(t, want, second.text)
+		assert.Greater(t, second.cachedTokens, first.promptTokens-16, "loaded tokens count as cached")
+		assert.Equal(t, second.promptTokens-second.cachedTokens, read("second-"+salt))
+	}
 
 	found := func() float64 { return counter(t, site, "ebbgate_gate_tier_found_tokens_total") }
-	require.Eventually(t, func() bool { return found() > 0 }, time.Minute, 100*time.Millisecond, "the gate infers the tier")
-	assert.InEpsilon(t, first.promptTokens, found(), 0.05)
-	assert.InEpsilon(t, found(), counter(t, site, "ebbgate_gate_tier_wanted_tokens_total"), 0.01)
+	require.Eventually(t, func() bool { return found() > 0.99*counter(t, site, "ebbgate_gate_tier_wanted_tokens_total") },
+		time.Minute, 100*time.Millisecond, "the gate infers the tier")
+	turns := found() / float64(first.promptTokens)
+	assert.InEpsilon(t, math.Round(turns), turns, 0.05)
 }
 
 func TestMarksKeepKeysApartInAStoreThatIgnoresSalts(t *testing.T) {
@@ -118,12 +132,18 @@ func TestMarksKeepKeysApartInAStoreThatIgnoresSalts(t *testing.T) {
 	require.Positive(t, ask(t, engines[1].URL, "", vllm.Model, "zenith", "direct", conversation).cachedTokens, "the store leaks")
 
 	site := vllm.StartSite(t, vllm.SiteOptions{Engines: engines})
-	first := ask(t, site.URL, site.APIKey, vllm.Class, "acme", "first", conversation)
+	// The store never finds a prompt that is one token past a whole block, and a mark's length varies with the site's key.
+	firstID := "first"
+	first := ask(t, site.URL, site.APIKey, vllm.Class, "acme", firstID, conversation)
+	if first.promptTokens%16 == 1 {
+		firstID, conversation = "longer", opening(603)
+		first = ask(t, site.URL, site.APIKey, vllm.Class, "acme", firstID, conversation)
+	}
 	for stranger := range 4 {
 		assert.Zero(t, ask(t, site.URL, site.APIKey, vllm.Class, fmt.Sprint("zenith", stranger), "stranger", conversation).cachedTokens)
 	}
 	home := engines[0]
-	if home.PromptTokensRead(t, "first") == 0 {
+	if home.PromptTokensRead(t, firstID) == 0 {
 		home = engines[1]
 	}
 	home.Kill()
