@@ -157,6 +157,10 @@ func (s *Search) joulesOn(nowS float64, i *instance, room *plan.Room, prices *pl
 	if i != s.context.home && cachedTokens > 0 {
 		fetch := s.fetchOn(i)
 		joules = s.moveJ(i, fetch)
+		if s.context.home != nil && s.context.home.gate != i.gate && s.placer.held.Plan.Rests > 0 {
+			const farShare = 0.3 // 0.1 and 1 were tried too
+			joules += farShare * plan.ReadJ(profile, cachedTokens)
+		}
 		readTokens, addedTokens = readTokens+(1-float64(fetch.Share))*cachedTokens, addedTokens+cachedTokens
 	}
 	stallJ := stallW * profile.PrefillS(readTokens) * room.HeldShare * float64(profile.KVTokens) / stalledTokens
