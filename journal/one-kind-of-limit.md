@@ -101,7 +101,8 @@ On real processes, at a fiftieth of the size and with a limit of 0.24 kW a secon
 **What failed.** I first paced jobs at exactly their reported rate, as in a cut. A site that saves then drew 540 kW for 524, and 25,800 of about 43,000 jobs waited with no limit near. At twice the rate it drew 526, and 4,600 waited.
 The shipped factor is four. With two, a fleet of 3% of the size with 40 routers a site still had 5 needless waits in 289,000 requests, since each router saw so few jobs. That fleet, which releases work that was sent away, also passed its ramp once, and reported that.
 
-A command's release keeps its own length, so status says `normal` while the ramp still climbs, and nodes with no controller know nothing of the ramp. Lengthening the release in the ledger would mend both.
+At first a command's release kept its own length. Status said `normal` while the ramp still climbed, so a second cut of 60 kW took the lower power for its baseline and held the site 80 kW too low. Nodes with no controller knew nothing of the ramp.
+Now the leader gives the ramp to the ledger with each baseline, and a release is lengthened as it is for a command's own ramp. That mended both. With no controller, only a release keeps the ramp.
 
 ## Depth by time
 
@@ -121,20 +122,13 @@ All 81 calls were delivered, counting six at a site with a peer. Nobody was late
 
 The offer assumes today's traffic, so the later figures are the less sure where traffic drifts. Calls in a rising hour were not tried.
 
-## How rest should plug in
+## How rest plugged in
 
-`TestASlowLeverDeepensTheHoldButNotTheFirmOffer` has a lever of eight lines that rests instances. With no other edit, a deep ceiling pulls it only as far as needed, the firm offer ignores it, packing never counts on a resting instance, and it is let go over ten minutes.
+[Rest](resting-machines.md) is one lever and one limit, in two new files of `allocate`. Three parts of the plan that stood here were wrong:
 
-1. **`lever_rest.go`**, with the greatest harm, `actS` of 60 and `undoS` of about 600. Its `weigh` returns 0 unless the operator has asked for rest. Its `pull` sets `Allocation.Resting` to its use times the instances beyond the reserve.
-   The reserve is the lever's own: `Pool.SteadyFewest(nil)` is the site's whole work with no peer. `Forecaster.Fewest` only makes sure that the packed work fits.
-2. **The ladder reaches it last,** once flexible work has been moved as far as helps. If an operator would rather rest machines than downgrade, the ladder needs a second branch. `climbWith` is the place.
-3. **Keep resting instances in `Pool.Instances`, ranked last.** If they leave the list, the lever's use is a share of what remains, and full use then asks for none. `restSavesW` must then count only the change from those that rest already,
-   since `Site.KW` has their saving. Everything that reads `len(p.Instances)` as the awake count needs a look: `readyAllocation`, `everything`, `spareInstances` and `takeBack`.
-4. **Machines, not instances.** The count is by pool, and `layOut` gives the last in rank the role Closed. Choosing whole machines, the ledger's record and the gate's power state belong to the planner and the loop, which read `Choice.Resting`.
-5. **Waking is not easing.** `undoS` only spreads the orders to wake. A tier also drops its uses when its last limit ends, and a command's limit ends with its release. So waking needs a limit of its own, as the ramp has:
-   one that exists while machines are resting or waking, whose `mostBusy` and `fits` are the awake instances, and which `onlyKeeps` the other levers. That keeps work away until the machines are back.
-6. **`rest_machines: always`** is a use with no limit, like the work that moves ahead of a cut. It belongs in `getReady`.
-7. **Metering** takes a fall that the engines do not explain for other load. It must be told of rested hosts, or their saving is no cut. Schedules already leave slow levers out.
+- **Resting instances leave `Pool.Instances`,** as cordoned ones do. Keeping them there, ranked last, would have made every reader of that list unsafe until it was mended. So the lever's use is a share of what remains, and says only that machines may rest. How many is worked out apart, as packing is.
+- **Waking needed no limit on power.** The last few machines stay off until the others are back. The limit that remains only keeps work away while a pool is under its reserve.
+- **`always` is not in `getReady`.** It is a wider reserve in `rest.Reserve`, and the allocator knows nothing of it.
 
 For a planner that steers by declines and wakes, `Fewest` honours a floor in `Allocation.Busy`, but the natural place is the room in `Pool.fewest`, which every option and the offer go through.
 Keepers show in the allocator only as `Move.Contexts`, `lever_contexts.go`, and their role in `deal.go` and `layout.go`. A price can replace that lever without touching `meet`.

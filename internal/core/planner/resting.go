@@ -201,7 +201,8 @@ func (p *Planner) restGain() float64 { return (1 + p.power.SettledGain()) / 2 }
 
 // shedding reports whether a cut has yet to reach its hold. Status has promised a figure for then, which emptying machines would upset.
 func (p *Planner) shedding(nowS float64) bool {
-	return p.order != nil && p.allocator.Hold.FreeAtS > nowS-forecast.HeldFromS
+	hold := &p.allocator.Hold
+	return !hold.Free && hold.FreeAtS > nowS-forecast.HeldFromS
 }
 
 // restNeed adds the instances that are set aside from the pool's Instances, and allows for those that are slower than its typical one.
