@@ -9,7 +9,22 @@ But it kept its state in one leader's memory, its gates went on reporting while 
 
 ## Results
 
-RESULTS
+Nobody was late or refused in any row. Fleets are one called southern site and three receivers, at a twentieth of the size, with no flexible work. Sites steer to what is asked, so "enough for" is not their limit.
+
+| Run | Goal at 5 minutes | Result |
+|---|---|---|
+| Ready site, seeds 2 and 3 | 4,000, after 1,860 and 2,300 | All three steps met. Enough for 4,060 on both |
+| Saving site, the same | 2,800, after 700 and 1,100 | All met. Enough for 2,840 and 2,860 |
+| Ready, with `host_factor: 0.66`, seed 2 | The same | All met. Enough for 4,060 |
+| Saving, likewise | The same | **The last step missed,** at a mean of 2,798 |
+| Agents with a shared tier, at a tenth of the size, seeds 1 and 2 | 2,600 | A mean of 2,640 on both, and a least 10 s of 2,600 and 2,580. Long turns lost 2 and 4 points of hits |
+| Agents with no tier, seed 1 | None | 900, with 7 machines of 100 off |
+| Larkspur's whole day with `always`, at a twentieth | A mean of 2,450 | **4,047,** against 4,727 with no rest. Each machine rested 2.1 times, and 5 of 50 ended stuck |
+
+On seed 3 the long turns that stayed at the called site lost 11 and 19 points of hits, and on seed 2 from 1 to 8.
+
+**A fault in a rest costs more.** A ready site that was cut off from all its peers, five minutes into its deepest step, refused 1,001 requests and had 295 late. With no rests it refused 340 and had 203 late. The prototype's ratio was 1.8.
+Of 15 runs of one site with 25 random faults each, one broke a promise: it refused 26 requests and had 12 late, while a router and a tenth of the machines were cut off.
 
 ## What makes it safe
 
@@ -35,7 +50,7 @@ It passed on 1,000 seeds, and `-seeds` plays more. To see whether it bites, I re
 | The latch's test of the revision | 2 |
 | The change's revision; the refusal of a late renewal; the second look at the reserve | 0 each. Each has a test of its own |
 
-Its first run found a forgotten machine on about a quarter of all seeds. A controller said "on" of a machine that was off, the hook believed it and ended its watch, and nobody pressed again. The leader now gives such a machine a new order once it counts as stuck.
+Its first run found a forgotten machine on about a third of the seeds. A controller said "on" of a machine that was off, the hook believed it and ended its watch, and nobody pressed again. The leader now gives such a machine a new order once it counts as stuck.
 
 **The latch first had no timer** (`ecb53b14`). With every controller down, a woken gate got the last plan from a router, latched, and never served. The model missed it, because it has no gossip; a virtual drill and a test on real processes both found it.
 
@@ -64,7 +79,7 @@ The shares are the design's: 1.1 times the site's own work, 20% and a rack, and 
 |---|---|
 | Wake by a 30 s mean, and rest only down to a peak | A need wanders by a tenth or more at this size, and each wake costs a cut its machine's power |
 | In a cut that peak is of 5 minutes | With 10, a drill's cold start was still in it. A saving site then held 2,440 kW at five minutes, and not 2,860 |
-| With `always` it is of 45 minutes | With 10, four machines of 50 were stuck within six hours, against one with 45. It costs about 8% more machines awake |
+| With `always` it is of 45 minutes | With 10, four machines of 50 were stuck within six hours, against one with 45. It kept 9% more machines awake, for 2% more power |
 | The offer uses the reserve of the deepest cut | With that of the present traffic, a site offered 3,100 kW and delivered 4,080 |
 | A machine wakes under a limit only if no answer is degraded for it | By order of harm alone, a ceiling that rose woke 20 machines and moved 97% of flexible work to pay for them |
 
@@ -78,6 +93,22 @@ With resting gates out of that ranking, the same run held 2,640 kW, and the need
 
 A directory's entries are still lost with its gate, once.
 
+With no tier, the floor was first the tied turns' share of the work (`5f5e26de`). But a turn whose context is gone is tied no longer, so each rest made room for the next. With 46 machines off the cut was 2,130 kW, and long turns lost 19 points of hits and took 1.6 times as long.
+The floor is now a quarter more than that share, and cannot fall in a cut. They then lost 4 points, and took 1.2 times as long.
+
 ## What stands in the way
 
-WAY
+**The day's goal is out of reach on Larkspur's machines, with this reserve.** Each has one large instance and four small ones, so every large instance that stays awake keeps eight accelerators and a whole host on. The prototype's machines had two large instances or eight small ones.
+
+| Mean over the day | Machines of 50 | kW |
+|---|---|---|
+| The large pool's need, by arithmetic | 16.4 | About 2,150 |
+| 1.7 times that, by arithmetic | 27.9 | About 3,050 |
+| The reserve: 1.7 times the ten minutes' peak, a rack, and the site's own bursts, by arithmetic | 34.3 | About 3,550 |
+| Measured, with the 45 minutes' peak, and machines that are waking or stuck | 37.1 awake | 4,047 |
+
+What might close the gap is to count on flexible work moving to the small pool in a burst, since most of the awake small instances are idle. That degrades answers with no command, so it needs an operator's leave.
+
+**A lost fleet brings its contexts home uncached.** The reserve counts the work, and not the reading of all its contexts at once, for which a site with every machine on uses its idle instances.
+
+**A stuck machine is left to the operator.** To switch it off and on again would save its power, but its gate cannot confirm anything, and it may be serving an island.

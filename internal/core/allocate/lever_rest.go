@@ -79,11 +79,11 @@ func (a *Allocator) RestNeed(p *forecast.Pool) rest.Need {
 
 // cachingInstances is how many instances a pool of long contexts keeps awake for what they and their hosts have cached.
 // A machine that rests takes its part of the cache with it, and the turns that then miss need more instances than their work does now.
-// That shows only minutes later, too late to undo. So the turns that are tied to their homes keep their share of the pool,
+// That shows only minutes later, too late to undo. So the turns that are tied to their homes keep more than their share of the pool,
 // and a tier keeps tierShare, which is about as far as one mix of agents has been tried (journal/resting-machines.md).
 func cachingInstances(p *forecast.Pool) float64 {
-	const tierShare = 0.5
-	share := p.Tied.WorkShare
+	const tiedWeight, tierShare = 1.25, 0.5
+	share := min(tiedWeight*p.Tied.WorkShare, 1)
 	if p.Priced && p.Near.Share > 0 {
 		share = max(share, tierShare)
 	}

@@ -220,6 +220,10 @@ func (p *Planner) restNeed(pool *pool) rest.Need {
 		*count += max(aside, 0)
 	}
 	need.Paced += max(aside, 0)
+	if p.steward.Settings().Mode != rest.Always && (pool.Rest.Out > 0 || !p.allocator.Hold.Free) {
+		// A turn whose home has lost its context is tied no longer, so each rest would otherwise make room for the next.
+		need.Cached = max(need.Cached, pool.reserve.Mean.Cached)
+	}
 	return need
 }
 
