@@ -48,3 +48,6 @@ Under the fourth, machines had been woken as far as that ceiling allowed. When t
 
 A machine now wakes for spare room only if every ceiling that starts within a slow wake and a notice has room for it. The reserve still wakes machines whatever is coming. All five were then met, and 22 machines were switched off, where 41 had been.
 The cost is that the site stays well under the looser ceiling, at 89% of it on average for 96%. Scheduled cuts are left out, since machines that stayed off for one would only lower its baseline.
+
+On seeds 101 to 105, all 25 ceilings were then met at their start. The highest first second was 98.9% of its ceiling, nobody was late or refused, and status was honest.
+A ceiling that needs rests begins 5 minutes ahead with every lever, though only the rests need that long. So the site averaged about 81% of each of the first two ceilings, which lasted 400 s. Beginning only the rests early would mend that, and was not tried.
