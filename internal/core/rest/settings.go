@@ -2,7 +2,7 @@ package rest
 
 import "cmp"
 
-// NeverLabel, with the value Never, keeps a gate's machine awake. That host may also run a controller, a router or the hook.
+// NeverLabel keeps a gate's machine awake if its value is Never. That host may also run a controller, a router or the hook.
 const NeverLabel = "rest"
 
 // Mode is the setting rest_machines.
