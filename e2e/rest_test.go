@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -113,11 +114,22 @@ func TestRestingMachinesOutliveTheLeaderAndWakeWithEveryControllerDown(t *testin
 
 	leader, _ := settledLeader(t, s.Cluster)
 	leader.Kill()
+	// A key lasts two minutes, and a machine takes one of those to shut down. Its gate is gone much sooner.
+	var stopped []*local.Process
+	require.Eventually(t, func() bool {
+		stopped = nil
+		for _, m := range s.Machines {
+			if !m.Gate.Running() {
+				stopped = append(stopped, m.Gate)
+			}
+		}
+		return len(stopped) == 2
+	}, patience, poll)
+	assert.Equal(t, firsts, s.answerIDs(10), "their kept answers were passed on")
 	status := s.awaitStatus("the successor has both off", 120, func(status api.Status) bool { return status.Rest.Count(rest.Off) == 2 })
 	resting := s.off()
-	require.Len(t, resting, 2)
+	require.True(t, slices.Equal(stopped, resting), "the machines that are off are those whose gates stopped")
 	assert.NotContains(t, status.Health.DeadGates, resting[0].Name)
-	assert.Equal(t, firsts, s.answerIDs(10), "their kept answers were passed on")
 	output, _ := ebbgate(t, "machines", "--dir", s.Dir)
 	assert.Equal(t, 2, strings.Count(output, "resting: off"), output)
 

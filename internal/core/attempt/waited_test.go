@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
@@ -19,6 +20,21 @@ func TestAWaitThatANewRequestClaimsLeavesItTimeForABusyInstance(t *testing.T) {
 		s.reply(r, fleet.Admitted)
 		r.Delivered(s.nowS+0.6, 0, 1, 0, false)
 		assert.True(t, r.Status().Late, "status counts all of a wait of %g s", waitedS)
+	}
+}
+
+func TestNoClaimedWaitGivesANewRequestLessTimeThanABusyInstanceNeeds(t *testing.T) {
+	s := newSite(3, 1)
+	for _, promptTokens := range []int{0, 2000, 8000} {
+		usualS := s.begin(attempt.Spec{PromptTokens: promptTokens}).Proposal.FirstLeftS
+		for waitedS := 0.01; waitedS < 4e6; waitedS *= 1.05 {
+			r := s.begin(attempt.Spec{WaitedS: waitedS, PromptTokens: promptTokens})
+			if r.State == ended {
+				require.Equal(t, wire.Overloaded, r.End.Outcome)
+				continue
+			}
+			require.Greater(t, r.Proposal.FirstLeftS, 0.6*usualS, "%d tokens, after %g s", promptTokens, waitedS)
+		}
 	}
 }
 

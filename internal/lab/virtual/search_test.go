@@ -19,6 +19,8 @@ func TestTheReportSaysWhatFindingRoomCost(t *testing.T) {
 	assert.GreaterOrEqual(t, roomy.During.GatesAsked, 1+roomy.During.Declines, "each request is placed")
 	assert.Greater(t, roomy.During.GatesAsked, roomy.During.RoundTrips, "some rounds ask several gates")
 	assert.GreaterOrEqual(t, roomy.During.Declines, roomy.During.RoundTrips-1, "every gate answers, so each later round follows a decline")
+	assert.InDelta(t, roomy.Before.GatesAsked, 1+roomy.Before.Declines, 0.01, "with room to spare, each request is placed once")
+	assert.Less(t, roomy.During.GatesAsked, 1.6+roomy.During.Declines, "rounds leave few reservations unused")
 
 	full := play(t, seeded(t, "overload", 0.02, 1)).Searches
 	require.NotNil(t, full)
