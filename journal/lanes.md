@@ -74,7 +74,7 @@ histogram had been too coarse to show how near we were. The aim is now 1.089, an
 | Cohort | A group of requests that start within a few seconds, and so end together. The instance then closes until it is empty | The request's share of how long the group's last answer would run past the deadline |
 | Open | Longer requests, packed onto instances that a cut will keep | The request's share of an instance's capacity |
 | Heavy | The longer requests that are most work, and prompts whose prefill would make new answers late. It is packed tighter than Open | The same |
-| Keeper | Long contexts that will return | The whole instance while it works for them, since [no cut closes a keeper](../docs/affinity.md#keepers) |
+| Keeper | Long contexts that will return | The whole instance while it works for them, since [no cut closes a keeper](../docs/affinity.md) |
 | Solo | One request, on an instance that would otherwise be empty | None. It keeps the pool drawing what spreading would, and no more |
 | Batch | Short requests that [can wait](../docs/waiting.md#jobs-as-the-cut), packed | None. They stop coming in a cut, and the lane empties |
 

@@ -1,17 +1,97 @@
 # One price for placing a context
 
-This is a trial, and the plan for building its winner. The trial's commits are in history, from `e24fc09f` to `a212c491`, but none of their code is in the product, and the old tests of keepers do not build in them.
-They run the product's own decisions in virtual time, on simulated accelerators and a [simulated cache tier](cache-tiers.md) whose figures are assumed. Nothing was tried on real processes or a real engine.
+Long contexts are placed by price, and keepers are gone. This entry has what the product does, and then the trial that chose the design.
+The trial's commits are in history, from `e24fc09f` to `a212c491`, and the old tests of keepers do not build in them. [Real tiers](real-tiers.md) has the gate's side as it was built.
+All figures are from virtual time, on simulated accelerators and a [simulated cache tier](cache-tiers.md) whose figures are assumed.
 
 The traffic is recorded coding-agent sessions beside chat and batch work, with no flexible requests. A **unit** has 1,900 large and 400 small instances. Runs are at 0.3 of a unit unless they say otherwise, and kW are for a whole unit.
-The call comes at 600 s. A **long turn** has 33,000 tokens or more. In the trial's commits, `bench/agents` prints one line for a call, and the names in capitals below are its environment variables.
+The call comes at 600 s. A **long turn** has 33,000 tokens or more. `bench/agents` prints one line for a call. The names in capitals are its environment variables in the trial's commits.
 
 ## The problem
 
 0.7.0 gives long contexts instances of their own, the [keepers](kept-contexts.md), and no cut closes one. Where agents are the load, 178 of 190 instances are keepers.
 On three seeds it offered 0 to 24 kW of about 6,870, and about 200 would have been firm. With two peers it offered 63.
 
-## The result
+## The product
+
+RESULTS
+
+### What building it changed
+
+The port first matched the trial on seeds 11 and 12. With a tier it was firm for 942 and 987 kW, against the trial's 938 and 1,036. With none it was 436 and 529, against 438 and 602. Then these changes were made.
+
+**Lanes between cuts, and prices in them.** The trial gave up a pool's lanes for good once long contexts were 65% of its work, and that bound rested on one mix. A sweep showed that no bound is right.
+Lanes always gave more at 10 s, since only they gather long answers. Prices always held deeper, since short requests then ride on what agents keep awake. So a pool now has both, each in its time.
+These are sessions beside hour 11 of a real day, on 250 large instances and one seed each. A cell has the offer, the firm kW and the mean cut, for 1,900 instances.
+
+| Long contexts' share of the work | Keepers | Lanes always | Prices always | **Both** |
+|---|---|---|---|---|
+| 35%, no tier | 1,244 / 1,591 / 1,693 | 1,525 / 1,665 / 1,673 | 1,053 / 1,116 / 1,628 | **1,718 / 1,760 / 1,850** |
+| 52%, no tier | 883 / 1,216 / 1,289 | 1,246 / 1,280 / 1,280 | 1,030 / 1,189 / 1,424 | **1,344 / 1,414 / 1,503** |
+| 66%, no tier | 601 / 1,058 / 1,163 | 933 / 1,195 / 1,303 | 850 / 1,124 / 1,364 | **917 / 1,260 / 1,450** |
+| 31%, shared tier | | 1,437 / 1,800 / 1,974 | 1,171 / 1,414 / 1,994 | **1,804 / 2,072 / 2,207** |
+| 49%, shared tier | | 1,260 / 1,549 / 1,604 | 1,324 / 1,487 / 1,876 | **1,562 / 1,671 / 1,924** |
+| 65%, shared tier | | 1,089 / 1,571 / 1,571 | 997 / 1,317 / 1,823 | **1,267 / 1,647 / 1,865** |
+
+A command for the whole offer was firm on all six. At 10 and 16%, prices in the cut changed the firm figure by +2.6 and -4.4%, so the bound is 25%.
+Prices between cuts also broke the latency allowances at the lowest share: the 99th percentile of a token's time was 87 ms, against 35 with lanes.
+On a unit of agents it made no clear difference with a tier. With none, hits rose from 77 to 80%, which lowered the modelled baseline by about 35 kW.
+
+**The rival's misses.** The model of spreading now has the rival push out 6% of what hits here, where caches are crowded and there is no tier. That gave those 35 kW back.
+The rival really hit 10 to 21 points less in the crowded mixes, so the large pool still draws 6 to 8% less than the rival's at 0.7, 1 and 1.25 times the load. With a tier it drew the same to 0.3%, and beside chat 1 to 4% less.
+
+**Small contexts must be gathered.** A long test found what the trial's mixes had not. On 64 instances with conversations of 14,000 tokens and quick turns, keepers held all contexts on a few instances.
+Prices left each where it had begun, and every turn then woke its own instance. A price knew nothing of later turns. `laterJ` now charges for those, by the chance that no other tied turn is running there.
+
+| The later turns' weight | That site's offer, own kW | Its whole offer firm | Long turns' hits on three real mixes, % |
+|---|---|---|---|
+| Keepers | 54 | 40 of 40 | 71, 67, 67 |
+| 0, as in the trial | 36 | 34 of 40 | 73, 66, 68 |
+| 1 | 40 | 30 of 30 | |
+| 2, for every context | 46 | 30 of 30 | 61, 54, 54 |
+| 2, where the cache has room | 46 | 24 of 24 | 67, 61, 63 |
+| **2, there, and only under a tenth of a cache** | 46, and 50 with prices in the cut | 30 of 30 | 72, 66, 67 |
+
+I first weighed new contexts more, expecting them to be the way to gather for nothing. That changed nothing: the site's conversations had begun before their kind was known, and only a move can gather those.
+On a unit of agents, a weight of 1 cost 11 points of hits in the cut and gained nothing. That site's offer is still 8% under the keepers', and the test's small site is the worst case that I know.
+
+**One grant for all sites.** Guests who are here cost what the site's own turns do, and those to come cost a miss too. The old blend by the share of rereading stays, or a grant for chat, which has no step in power, would be held to what can be taken at once.
+The error allowed for a fall goes from 1.5 to 4% with the square of the contexts' share of what leaves. So a fleet of chat keeps its offer.
+Tied turns are scaled by the contexts that stay. Scaling them by all the work that stays promised too much when plain work left first.
+
+**Status.** With no tier, the estimate of power runs 10 to 20 kW low, at 0.3 of a unit, from about 4 to 15 s into a cut. It did so in all three runs that I traced, and I did not find why.
+A short cut's early figures now allow for an error of 12% of the power of the pool's prompts. At 4% nothing changed.
+
+**Stalled answers shut too many instances.** When a fifth of a full pool was cut off, each long answer that had missed its gap shut every instance that it asked. Keepers had hidden part of that, since they had the slack.
+Needless refusals were 73 a run with keepers and 134 without, over six seeds. With only an answer's first four last resorts shutting theirs, they are 43, and no more answers are late. Placing such answers by price first gave 93 and 133 in two forms, which is within the noise.
+
+**Pauses no longer cost hits.** With 1% of machines paused at any time, for 0.3 s each, long turns' hits fell from 67 to 51% with keepers, and the mean offer by 6%. With prices they fall from 67 to 65%, and the offer by 3%.
+
+**The table of rooms** is further columns of the table of loads, a byte a slot each. So a hub of 0.7.0 passes it on, and a router of 0.7.0 reads its first column.
+
+**With no controller** a turn goes home just if it is tied, by the last plan's prices, and the forecast counts the closed instances that such turns wake.
+With a tier, a cut of 800 kW stayed firm through the loss of the leader, and through 60 s with no controller. With no tier, a cut of 350 on an offer of 296 dipped to 310.
+
+### Chat
+
+These are sessions beside a real day. Each cell has keepers, and then prices. The firm figure moves by about 2% by chance.
+
+| | Offer | Firm |
+|---|---|---|
+| A fifth of Larkspur at hour 9, for 1,900 instances | 2,095, 2,183 | 2,353, 2,259 |
+| Hour 20 | 2,392, 2,537 | 2,463, 2,507 |
+| Hour 11 | 2,098, 2,242 | 2,382, 2,295 |
+| Hour 11, with 35 agents' turns a second and 1.6 times the day | 1,358, 1,562 | 1,780, 1,800 |
+| 0.3 of a southern site of the fleet | 1,645, 1,764 | 1,764, 1,799 |
+
+The offer rose by 7% on average, and the firm figure fell by 0.6%, by 4.0% at worst. So offers are now closer to what is firm.
+On the busiest mix, 3 to 6 prompts of over 60,000 tokens were refused in the first 30 s, while all caches were cold. With keepers none was. In a cut, long turns of the last row take 12.7 s, where they took 8.6.
+
+### What stands in the way now
+
+STANDS
+
+## The trial's result
 
 Each cell is the range over five seeds, at `6ecee7a8`. "Firm" is the most that the deepest cut's power would have allowed, in hindsight, in a hold of 360 s.
 
@@ -50,7 +130,7 @@ These are sites of chat, at a fifth of Larkspur, in their own kW, on one seed. E
 
 The fifth row showed that pools gave up their lanes too early. `a212c491` moves that bound from 40% of the work to 65%. Hour 11 then had 230 kW firm, and a unit of agents was as before, on one seed. The last row is still 2.8% short, and I did not trace its refusals.
 
-## The design
+## The trial's design
 
 A router prices a request on its home, its home's neighbours on the same machine, 48 busy instances and a few empty ones. It proposes to the cheapest first, and the gate still has the last word.
 
@@ -64,7 +144,7 @@ A router prices a request on its home, its home's neighbours on the same machine
 | Outside a deep cut | A charge for the instance's load, a charge for running past a cut's deadline, and a credit for filling a vacancy |
 
 The planner still chooses how many instances are busy, and opens those that will be busy longest. So steering, levers and limits need nothing new.
-A pool in which long contexts are over 65% of the work prices every request, and has no lanes. Any other pool prices only its long contexts, and keeps them off its packed lanes.
+In the trial, a pool in which long contexts were over 65% of the work priced every request at all times. Any other priced only its long contexts, and kept them off its packed lanes. The product has no charge for the link's queue.
 
 ## Options, and what each gained
 
@@ -221,7 +301,7 @@ With duplex links the deepest cut was 1,020 / 1,170, so links of 0.010 ms are no
 With no tier, a sure hit was moved as `cache_missed` behind a prompt of 112,842 tokens on an otherwise empty instance. `readingS` takes off only the steps that streams show. No stream was there, so the fixed time of 55 steps, 1.05 s, passed for reading.
 Reading can be no more than its share of a full step, and with that bound it did not recur (`c6fcd5dd`, `admit/miss.go`). The allowance for dense text usually hides this. I did not show that it is the cause of the cases seen in 0.7.0.
 
-## What stands in the way
+## What stood in the way of the trial
 
 | Goal | Gap | Why |
 |---|---|---|
@@ -234,26 +314,4 @@ Reading can be no more than its share of a full step, and with that bound it did
 | Chat's firm kW within 2% | 2.8% on the busiest mix | One seed, where chance moves it by about 3% |
 | No needless wait | One run with peers had 1,058 | Not traced. A small cut with no tier had 16 in an earlier build |
 
-Not run: closed-loop turns, thousands of agents that start together, tool calls that return together, long unmarked reasoning, groups, prefill workers, feeds, canaries, a lost leader, and cuts with no controller. The last two need work, as step 7 says.
-
-## How to build it
-
-Each step can land alone. `git diff bde3bdcb a212c491 -- internal/core` is the whole trial, about 1,250 lines added and 540 deleted. Leave out package `trial`, the two `trace.go` files and every knob.
-
-1. **Counts in the directory.** Add `prefix.Read{Tokens, Density}` and `Salt` to `Entry` and `Found`. `attempt/acquire/directory.go` files a second entry at the first token of a prompt of 2,048 tokens or more, and an entry inherits `Read` until then.
-   `admit.Proposal` gains `Earlier{Read, Near, Fetch}`, which `sizeOf` uses. Bound `readingS` as above. An engine that counts only at an answer's end needs that entry then.
-2. **What gates report.** `report.Instance` gains `Crowding` (from `prefix.Cache.Crowding`), `SlackS`, `ReadingS` and `Tied`, and loses `KeptTokens` and `HotTokens`.
-   `report.Started` is an array on the wire, so its new `Tied`, `Waited` and `ArrivingTokens` must go in a list beside it while 0.7.0 can be in a site. The trial ignores that.
-3. **Prices.** Add `plan.Prices{ContextsOnly, Packing, FillWorth, Near, Far}` to `PoolPlan`, and `plan.Room{LeftTokens, FreeTokens, Crowding, SlackS}` for each slot. The trial puts rooms in the plan, at 24 bytes a slot. Send them with `Loads`, at a byte a field, and only for pools with contexts.
-   New files are `planner/rooms.go`, `allocate/prices.go` and `place/price.go`, whose source comes first in a search. The wait for a home in `acquire/patience.go` becomes 0.35, and applies only if moving would mostly be reading. Drop `LoadingS` and the charge for the link's queue.
-   The trial decides whether to price by two shares of the pool's work, 0.5% and 65%. The second rests on one mix, so sweep the agents' share before keeping it.
-4. **The forecast.** Add `forecast/tied.go`: `Tied{Exposure, HeldTokens, WorkShare}`, `withTied`, `tiedWakesW` and `tiedVariance`. A priced pool has a KV fill of 0.6, no room for stalls, no `rehomed` load, and the new noise. The drain waits for `ReadingS`. `SpreadOver` gets the three mends above.
-5. **Delete keepers,** as `0b746dda` does with no change in any figure: `planner/contexts.go`, the loans in `planner/aside.go`, `place.newHome`, `Cache.Kept`, `PoolPlan.Keepers`, `forecast.contextsW`, `Move.Contexts`, `Away.ContextsW` and `KeptGuests`.
-   Keep the numbers of the roles `Keeper` and `Spare`, and read them as `Open` from an old leader. Their tests become tests of hits through a cut. `docs/affinity.md` is rewritten.
-6. **Peers.** `Flow.ContextShare` divides a flow between `lever_away.go` and `lever_contexts.go`. A forward carries `KnownTokens`, and the gate reports `ArrivingTokens`. `guestTimes` replaces `guestsW`, `unusedShare` and `fullRereading`.
-   The trial keeps the old grant for sites with no priced pool. Try the new one there, and keep one.
-7. **What the trial lacks.** A new leader's memory needs `Tied`, the tier's record and `SharedTier`: one that forgot the last would send short prompts over links again.
-   With no plans there are no rooms, so a turn goes home by the old rule, and a scheduled cut's forecast must say so. A router beyond `MaxGates` must be able to price a home that it does not use.
-8. **The tier.** Add `admit/tier.go`, `place/salt.go`, `report.Fetched`, `plan.Fetch`, `Plan.SharedTier`, and `Salt` and `Resalted` in a proposal. The gate appends the salt to the key's own, so no key can reach another's context. An old gate ignores it, which costs only time.
-   Test on real vLLM that its connector honours `cache_salt`, and that loaded tokens count as cached: the whole design rests on both. Calibration should measure a load's power, which the trial assumes.
-   To watch for lost caches again, ask the engine's gauge of waiting requests, which tells a load from a read. A moved answer already loads from the tier, but its gate does not yet count on that.
+Not run: closed-loop turns, thousands of agents that start together, tool calls that return together, long unmarked reasoning, groups, prefill workers, feeds, canaries, a lost leader, and cuts with no controller.

@@ -1,5 +1,7 @@
 # Pricing a grant
 
+Since 0.8.0 there are no keepers, and a grant [charges a miss only to guests who have yet to come](one-price-for-a-context.md#what-building-it-changed).
+
 [The second check of the fleet](checking-the-fleet.md) left four problems. Each was reproduced in virtual time or a unit test. All figures are from simulated accelerators.
 
 ## An offer that rested on a limited receiver

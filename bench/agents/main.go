@@ -1,4 +1,11 @@
 // Command agents plays one call at a site of coding agents in virtual time, and prints its figures on one line, in kW for a whole unit.
+// The scenario may be a site's or a fleet's, whose first site is called. The call replaces its first event, and the others stay.
+//
+//	go run ./bench/agents -steps offer SCENARIO.yaml
+//
+// The line has the baseline, each pool's normal power, the offer at the call and its mean before it, and the most that would have been firm.
+// Then come the cut at 10 s, at its least, at 60 s and on average. The rest are before the call and in the hold: busy large instances
+// (and at 10 s), long turns' hits and their mean seconds. tok is the time a token before it: the median, long answers' and the 99th percentile.
 package main
 
 import (
@@ -39,6 +46,9 @@ var (
 
 func main() {
 	flag.Parse()
+	if flag.NArg() != 1 {
+		log.Fatal("give one scenario file, after any flags")
+	}
 	if *profile != "" {
 		file, err := os.Create(*profile)
 		check(err)
@@ -86,7 +96,7 @@ func playSite(path string) {
 	check(err)
 	w := &witness{}
 	scale := float64(s.Fleet.Large) / unitInstances
-	faults := s.Events[1:]
+	faults := s.Events[min(len(s.Events), 1):]
 	s.Seed, s.DurationS, s.Events = *seed, *callS+*holdS+1, append(commands(scale), faults...)
 	report, err := virtual.Run(context.Background(), s, options(w))
 	check(err)
@@ -99,7 +109,7 @@ func playFleet(path string) {
 	sites, err := m.Scenarios()
 	check(err)
 	w, called := &witness{}, m.Sites[0].Name
-	scale, faults := float64(sites[0].Fleet.Large)/unitInstances, m.Events[1:]
+	scale, faults := float64(sites[0].Fleet.Large)/unitInstances, m.Events[min(len(m.Events), 1):]
 	m.Seed, m.DurationS, m.Events = *seed, *callS+*holdS+1, nil
 	for _, event := range commands(scale) {
 		m.Events = append(m.Events, scenario.FleetEvent{Site: called, Event: event})

@@ -68,13 +68,6 @@ func (l Load) Times(factor float64) (scaled Load) {
 	return scaled
 }
 
-// Uncached is the same load at a site whose caches have none of its prompts.
-func (l Load) Uncached() Load {
-	l.Positions *= 1 + numeric.Ratio(l.CachedTokens, l.PrefillTokens)
-	l.PrefillTokens, l.CachedTokens = l.PrefillTokens+l.CachedTokens, 0
-	return l
-}
-
 // PrefillS is the engine time a second that the prompts take.
 func (l Load) PrefillS(profile *model.Profile) float64 {
 	position := numeric.Ratio(l.Positions, l.PrefillTokens)
