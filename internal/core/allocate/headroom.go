@@ -16,6 +16,8 @@ import (
 const (
 	// aimedDeclines is how many declines a pool may have for each admission.
 	aimedDeclines = 0.5
+	// Work that can wait pays for boughtShare of it. The fine lever is set for the worst end of a hold, which usually leaves the rest to spare.
+	boughtShare = 0.5
 	// Headroom is at most mostHeadroom. With e times the aimed declines, it would rise by 1 in headroomS.
 	mostHeadroom, headroomS = 0.4, 50.0
 )
@@ -78,7 +80,7 @@ func (a *Allocator) buyHeadroom(uses Uses, limits []Limit, aimKW float64) Uses {
 		return uses
 	}
 	return d.leastFine(fine, uses.of(fine), uses.with(fine, d.most.of(fine)), func(o option) bool {
-		return o.holds(aimKW-headroomKW, fineDeviations) && !slices.ContainsFunc(limits, func(l Limit) bool {
+		return o.holds(aimKW-boughtShare*headroomKW, fineDeviations) && !slices.ContainsFunc(limits, func(l Limit) bool {
 			if l.fits == nil {
 				return false
 			}

@@ -37,6 +37,10 @@ type Tied struct {
 // Two thirds is held, and a tenth of that by prompts that are being loaded or read.
 const pricedFill = 0.6
 
+// A plan opens an instance only after a tied turn has woken it, and meanwhile other work keeps another awake. So a priced pool has
+// strayShare more instances busy, for each that runs a tied turn, than its allocation.
+const strayShare = 0.04
+
 // kvFill is the share of its KV memory that a packed instance uses.
 func (p *Pool) kvFill() float64 {
 	if p.Priced {
@@ -105,7 +109,11 @@ func (p *Pool) tiedWakesW(all, open *remains, a Allocation, horizonS float64) fl
 	if a.Unsteered { // no plan opens the instances that they have woken, in place of others
 		return share * max(count-busy-draining, 0) * p.WakeW()
 	}
-	return max(all.busy+share*(count-all.busy)-busy-draining, 0) * p.WakeW()
+	woken := max(all.busy+share*(count-all.busy)-busy-draining, 0)
+	if p.Priced {
+		woken += strayShare * share * count
+	}
+	return woken * p.WakeW()
 }
 
 // LooseFactor is the power of the pool's work in its deepest cut, over what that would be if every context could move.
