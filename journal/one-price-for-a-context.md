@@ -14,7 +14,18 @@ On three seeds it offered 0 to 24 kW of about 6,870, and about 200 would have be
 
 ## The product
 
-RESULTS
+[The results](../docs/results.md#a-site-of-agents) are on seeds 11 to 16, which the trial did not use, at `99bdfc48`. Beside the goals, in kW for a unit:
+
+| On offer / firm / at 60 s / from 300 s | Goal | At full size, one seed | The mean at 0.3 |
+|---|---|---|---|
+| Shared tier | 1,000 / 1,000 / 1,150 / 1,300 | 894 / 1,019 / 1,191 / 1,263 | 770 / 984 / 1,109 / 1,212 |
+| No tier | 520 / 520 / 620 / 700 | 614 / 585 / 674 / 756 | 410 / 498 / 584 / 692 |
+| Two peers | 1,100 / 1,100 / 1,650 / 2,000 | Not run | 1,030 / 1,231 / 1,712 / 2,043 |
+
+Long turns took 1.42 to 1.46 times as long in the deepest cut with a tier, and 1.14 to 1.18 with none. Their hits fell by at most 2 points, and by 7 to 9 with peers.
+
+**The offer at full size with no tier was false:** 614, where 585 was firm. Its mean before the call was 556. At 0.3 the margin for noise had hidden a bias, since about 5% more instances stay busy than the forecast's fewest.
+`strayShare` now allows for 4% of the tied ones. It came after these runs.
 
 ### What building it changed
 
@@ -89,7 +100,17 @@ On the busiest mix, 3 to 6 prompts of over 60,000 tokens were refused in the fir
 
 ### What stands in the way now
 
-STANDS
+| Goal | Gap | Why |
+|---|---|---|
+| Tier, 1,000 on offer | 106 at full size | As in the trial: about 740 instances are still busy at 10 s, most of them with an answer whose length nobody knew |
+| Tier, 1,300 from 300 s | 40 to 180 | As in the trial. Long turns are already near 1.5 times as long |
+| No tier, at 0.3 | 110 on offer, and 10 to 40 in the rest | The pool draws about 190 kW less than the rival. The model has the rival read a third more than we do, and it reads half more. At 0.7 of the load the pool cannot even reach the model, since between cuts only short requests fill a vacancy. Neither was pushed, for fear of a padded baseline on other mixes |
+| Peers, 1,100 on offer | 50 to 90 | The error of 4% that is allowed for a fall. Both seeds were firm for over 1,200 |
+| Nobody late | One request in 3 runs of 6 with a tier | Not traced. In the trial it was a link's queue |
+| Honest status | 3 runs of 6 with no tier, all of a cut beyond reach | Those that I traced promised or claimed 10 to 20% too much in the first 10 s |
+| No prompt runs twice | One, in one run with no tier | Not traced |
+
+Not run in the product: closed loops, herds, hung tools and long reasoning above 0.01 of a unit; a lost rack or a lost peer at 0.3; a roll from 0.7.0 under agents' traffic.
 
 ## The trial's result
 
