@@ -134,7 +134,7 @@ Each cell is the range over five seeds, at `6ecee7a8`. "Firm" is the most that t
 - **Offers.** At one site, a command for the whole offer was firm in 10 runs of 10. With peers it was firm in 3 of 5: two offers were 0.3 and 1.9% too high. `23d7d2db` widens that margin, and the table has its offers, each under its seed's firm figure. The margin is fitted to those same five seeds.
 - **Peers.** Told the goal's three steps, all five seeds met them with nobody late and status honest: firm at 1,100, then 1,664 to 1,725 at 60 s, and 2,020 to 2,036 from 300 s.
 - **Lateness.** In the 30 runs of the deepest cut and the whole offer, nobody was refused and no answer moved. One turn was 1.3 s late, after 8.8 s in a link's queue.
-- **Status** was wrong in 5 of those 30, all with no tier. The three cases that I traced in this and earlier builds are [below](#what-stands-in-the-way).
+- **Status** was wrong in 5 of those 30, all with no tier. The three cases that I traced in this and earlier builds are [below](#what-stood-in-the-way-of-the-trial).
 - **Baseline.** With a tier, the large pool drew 0.5 to 0.8% more than the sticky rival's, on three seeds and on a whole unit. With none it drew 5% less, on two. The rival is in the same build, so its gates have the trial's changes.
 - **Chat** with no sessions gave the same figures as 0.7.0, on `impossible-cut` and `production`. With sessions, results are below.
 
