@@ -80,7 +80,7 @@ The tier slows for 50 s, from 40 s into a cut of 800 kW for a unit, at 0.3 of on
 | No new salts within a machine | 0 | 439 | 74 |
 | **A load needs only its usual time to spare, and not twice that** | 1 | 477 | 81 |
 
-The final build had 0, 0 and 0 late on three seeds. The last row's had 1, 1 and 2. Two of those left too late. One, I think, had a deadline by the router's estimate, which can be longer than the engine's count, and that is mended.
+Two later builds had 0, 0 and 0 late on three seeds, and 0, 0 and 2. The last row's had 1, 1 and 2. Two of those left too late. One, I think, had a deadline by the router's estimate, which can be longer than the engine's count, and that is mended.
 
 - **Why the record is too slow.** It remembers a hundred loads, and an overdue load shows only that it has taken twice the usual. By arithmetic it needs some 5 s to treble, and by then the first loads are lost. Ten overdue loads in a row took 1.8 s.
 - **Why no gate decides alone.** A sound tier's slowest loads take 3 to 5 s, which is past the last moment at which they could be read, and they still come on time. Giving those up would run prompts twice with no fault. So only the planner's word allows it. I did not build the other way.
@@ -100,6 +100,7 @@ Two runs of three with no fault each had one late request, and both were of the 
 - **One link's queue has no bound.** Over links of 0.030 ms, 4 to 7 requests in 90,000 are late, and the planner can take a jam for a slowing, which ran one or two prompts twice. A router would have to know which machine sends a load, and how many it is sending.
 - **After a tier mends, the cut overshoots** to about 1,080 kW for 800, and work that can wait is held back needlessly, in two runs of three. I think that the count of tied turns fades too slowly.
 - **Status is wrong two or three times when the tier is lost.**
+- **`Cache.Crowding` walks the idle contexts for every report,** which was measured at 16% of an agents' drill's CPU. Running sums would spare that.
 - **A moved answer does not look for its own machine,** where a tier that is not shared would have its context.
 
 ## The scorer
