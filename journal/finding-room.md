@@ -26,6 +26,7 @@ What is missed, and what it costs:
 
 - **At the whole offer a request asks more than 2.5 gates while the faults last:** 2.99 and 2.81, in 1.23 and 1.27 round trips. A short prompt needs 1.5 in the large pool, and 5.5 in the small one. All waiting work is held by then, so the planner has no power left to buy room with.
 - **Five requests were late in the first of those runs,** and none in the second. They were sent in the last 40 ms before a delay of 500 ms began, so they were probably committed to machines that it then struck.
+- **On the built-in traffic of `faults/slow-search` the whole offer is not firm.** At half size four seeds held 97.6 to 97.8% of it, where 0.7.0 held 93%. With no faults the first seed held 97.9%, and searches were short in every run. So that offer is too high (FS14), and the cause is not traced.
 - **In an impossible cut Larkspur asks 6.5 gates in 1.55 round trips,** where it asked 4.4 in as many. That and its deepest cut were measured while rounds still doubled.
 - **A short request takes a little more CPU.** In `bench/relay` at 500 a second, on a busy host, five alternating pairs gave 2 to 11% more, and one pair at 1,000 a second gave 20% less. Other changes are in those figures too. In the router's profile, finding room went from 17 to 20%.
 

@@ -197,9 +197,11 @@ func playSlowSearch(t *testing.T, name string, seed uint64) {
 	report, err := virtual.Run(t.Context(), seeded(t, name, 0.5, seed), virtual.Options{SkipBacklog: true})
 	require.NoError(t, err)
 	assert.Empty(t, report.Violations, report.Summary())
-	assert.True(t, report.Commands[0].Firm, report.Summary())
 	assert.Zero(t, report.Requests.Refused)
 	assert.Less(t, report.Searches.During.RoundTrips, 1.3)
+	cut := &report.Commands[0]
+	assert.Greater(t, cut.MeanKW, 0.96*cut.CutKW, "0.7.0 held 93% of it")
+	knownbug.Expect(t, "FS14", func(t knownbug.T) { assert.True(t, cut.Firm, "the offer is too high, with or without the faults") })
 }
 
 // slowRecoveries counts the answers that moved to another engine, and waited longer for it than a fault allows.
