@@ -12,6 +12,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/score"
 	"github.com/ebbgate/ebbgate/internal/lab/virtual"
@@ -161,6 +162,18 @@ func TestACeilingThatOnlyRestsKeepStillHoldsTheSiteBack(t *testing.T) {
 		}
 	})
 	assert.True(t, report.Commands[2].Honest, "the last is counted from the first one's baseline")
+}
+
+func TestASavingSiteRestsNoMoreMachinesThanItsCutNeeds(t *testing.T) {
+	t.Parallel()
+	s := load(t, "limits/rest", 0.03)
+	s.Fleet.Routers, s.BetweenCuts, s.Events = 4, scenario.Save, deepCut(2000*0.03)
+	s.DurationS = 490
+	require.NoError(t, s.Complete())
+	report := play(t, s)
+	askedKW := report.Commands[0].CutKW
+	assert.Greater(t, leastCutKW(report, 390, 490), 0.97*askedKW)
+	knownbug.Expect(t, "RS1", func(t knownbug.T) { assert.Less(t, leastCutKW(report, 430, 490), 1.05*askedKW) })
 }
 
 func TestASiteThatAlwaysRestsFollowsItsTraffic(t *testing.T) {
