@@ -9,7 +9,7 @@ But it kept its state in one leader's memory, its gates went on reporting while 
 
 ## Results
 
-Nobody was late or refused in any row. Fleets are one called southern site and three receivers, at a twentieth of the size, with no flexible work. Sites steer to what is asked, so "enough for" is not their limit.
+Nobody was late or refused in any row. Fleets are one called southern site and three receivers, at a twentieth of the size, with no flexible work. Sites steer to what is asked, so "enough for" is not their limit. The day is of the code just after `ab08472e`, and the rest of `5f5e26de` or later.
 
 | Run | Goal at 5 minutes | Result |
 |---|---|---|
@@ -25,6 +25,23 @@ On seed 3 the long turns that stayed at the called site lost 11 and 19 points of
 
 **A fault in a rest costs more.** A ready site that was cut off from all its peers, five minutes into its deepest step, refused 1,001 requests and had 295 late. With no rests it refused 340 and had 203 late. The prototype's ratio was 1.8.
 Of 15 runs of one site with 25 random faults each, one broke a promise: it refused 26 requests and had 12 late, while a router and a tenth of the machines were cut off.
+
+### The release
+
+These are of Larkspur alone at a twentieth of the size, against the same traffic with no command. Nobody was late or refused. The goal is at most 1% over.
+
+| Site and hold | Wakes that failed | Most over the uncut power, in 10 s and 60 s means |
+|---|---|---|
+| Ready, 4,000 kW for four hours | 12 of 34, at a set rate of a fifth | Always under |
+| Saving, 2,300 kW for four hours | 12 of 35 | Always under |
+| Saving, for 15 minutes, seed 1 | None | **2.4% and 1.0%** |
+| The same, seed 2 | None | **3.4% and 2.7%** |
+
+A machine draws more while it boots than when idle, so the last few stay off until the others are back. That keeps the boots themselves within the goal.
+The misses come ten minutes later, for about a minute, as the first machines return: on seed 2 the large pool then opens 21 instances where it had 17. I suspect that its latency loop winds up while the pool has no instance to spare. Stuck machines draw less, and hide it.
+
+The saving site's hold was 12% too deep (RS1). Rests are sized to meet the cut within 150 s, with no credit for their cooling, and a saving site has too few instances awake to draw the difference.
+Crediting half of the cooling should remove most of that, but it would spend the fleets' margin at five minutes, which is only 1 to 2%. It has not been tried.
 
 ## What makes it safe
 
@@ -106,6 +123,8 @@ The floor is now a quarter more than that share, and cannot fall in a cut. They 
 | 1.7 times that, by arithmetic | 27.9 | About 3,050 |
 | The reserve: 1.7 times the ten minutes' peak, a rack, and the site's own bursts, by arithmetic | 34.3 | About 3,550 |
 | Measured, with the 45 minutes' peak, and machines that are waking or stuck | 37.1 awake | 4,047 |
+
+On the prototype's machines (`12f0e8cd`), the same day drew 2,854 kW, and nobody was late or refused. So the layout explains three quarters of the miss. The prototype's 2,313 was at twice this size, with no stuck machine, no allowance for the site's own bursts and a peak of only ten minutes.
 
 What might close the gap is to count on flexible work moving to the small pool in a burst, since most of the awake small instances are idle. That degrades answers with no command, so it needs an operator's leave.
 
