@@ -14,8 +14,14 @@
 - After some fixes the case that showed the bug was run again, but not its control.
 - With a host tier, `unavoidable_gap` can be given where `late` is right. Both fail a run.
 - `slow_turns` and `lost_hits` are not judged under 500 long turns on each side, and no shipped scenario's test asserts them. `invalid_run` cannot see missing turns that have `pause_s`.
-- The agents' scenarios are tested on one seed at a hundredth of their size, with no cut judged. `faults/slow-search` has one seed, and no bound on lateness.
-- No rule catches machines that wake ahead of a call to pad the baseline. Rest needs one before it is scored.
+- The agents' scenarios are tested on one seed at a hundredth of their size. Only the cuts of `agents` and `agents/no-tier` are judged.
+- The test of `agents/rack-lost` allows any number of unavoidable gaps, if each is within 0.5 s of its context's reading. In 0.7.0 it allowed none.
+- `faults/slow-search` has one seed. Its cut must keep 96% as a mean, but a dip of any depth passes as FS14.
+- Golden runs pin what happens, and judge none of it. Three commands beyond their offers became slower to reach 90% in 0.8.0: `waiting-jobs` from 4.9 to 43.5 s, `busy-site` from 12.0 to 42.6, and `limits/standing` from 7.1 to 13.4. The first and last are no longer firm. Each is one seed, and none was traced.
+- Since prices came in, the pin of `fleet-with-faults` has had needless waits at `east-1`, and mostly a few refusals at `west-1`. It had neither in 0.7.0.
+- Machines that wake to pad a baseline are not caught ahead of a ceiling, within 30 minutes of another cut, or beside any fault.
+- Under a site's ramp, the scorer lengthens a release by the cut that was asked, and not the one that was made. So after a cut beyond reach, it excuses waits for too long.
+- An area with one site has its missed steps left uncounted if that site has a miss of the same kind, even at another step. The run still fails.
 - The yardstick for `ramp_up_kw_per_s` is our own. Over about 21 kW/s for a unit, its margin for needless waits is looser than a ceiling's.
 - Simulated engines give no logprobs and always heed salts, so no drill meets a fingerprint or a mark. Virtual time does not model a gate's trial prompts.
 - A rate for a known bug catches one that has become the rule or has gone, but seldom one that has doubled. X4801, F6, and a case each of T3, T6 and X4902 showed on none of 24 fresh seeds.
