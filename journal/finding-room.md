@@ -7,7 +7,7 @@ All figures are from simulated accelerators, and from virtual time unless they s
 
 1. **Ask in rounds.** Several proposals are open at once, and a silent gate holds nobody up (`attempt/acquire/round.go`).
 2. **Gates say how much room they have:** to all routers with the plan, in each reply, and to one router at a time when an instance is crowded (`room.go` and `notices.go`, in `admit` and `place`).
-3. **The planner steers by declines.** A pool whose gates decline often gets more instances, and work that can wait pays for them (`allocate/headroom.go`).
+3. **The planner steers by declines.** A pool whose gates decline often gets more instances, and work that can wait pays for half of them (`allocate/headroom.go`). Paying for all held back more jobs in a small cut, and gained 1 kW of 790 on `faults/slow-search`.
 4. **A closed instance wakes only when the open ones have been tried, or the request would be late** (`place/overflow.go`).
 
 These are one unit of the fleet at full size, with no flexible work, a round trip of 6 ms and a command at 120 s. Round trips and gates count refused requests too. The first run of each is from before most of the mends below, and the second, with the same trace and other faults, is from after all of them. The rows with no cut have one run.
