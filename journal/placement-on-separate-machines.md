@@ -115,7 +115,7 @@ The second gave each of those routers a machine, and had the mends above:
 | Late | 285 | 12 unavoidable gaps |
 
 - **The cut held through the loss of power,** and status was honest.
-- **The refusals** were at the called site, and 98% of its routers' refusals were for a full backlog. Four routers held all the work that waited in the cut, and real routers bound its memory. Virtual time refused none.
+- **The refusals** were at the called site, and all but five were for a full backlog, from 110 s into the cut. Only four routers held the work that waited, and a real router gives that [a quarter of its open files](../docs/waiting.md). Virtual time has no such bound.
 - **Lateness cannot be judged there.** Its load machines lost 45% of their time, and 36% of punctual requests met a stall. So did 279 of its 284 late ones.
 - **The second runs are not traced.** Seven moved within one second, at 267 s, from three instances. The other moved a second after the receiver died.
 
