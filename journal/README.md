@@ -19,8 +19,19 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [tests-on-fake-time](tests-on-fake-time.md): the tag `long`, a network in memory, rates for known bugs, and the time that CI takes. It supersedes tests-on-two-cores.
 - [one-kind-of-limit](one-kind-of-limit.md): limits and levers, the ramp limit, depth by time, and how rest plugs in. It supersedes the first two sections of levers-and-limits.
 - [attempt-as-a-state-machine](attempt-as-a-state-machine.md): a request as one step function, its proof on recorded traces, and typed reasons.
-- [finding-room](finding-room.md): why a slow search lost a cut, the designs that were tried, and the plan for the best. Not yet built.
-- [one-price-for-a-context](one-price-for-a-context.md): a trial that replaces keepers, its cuts with a tier, with none and with peers, and its plan. Not yet built.
+- [finding-room](finding-room.md): why a slow search lost a cut, the designs that were tried, and the rounds, room and notices that were built.
+- [placement-on-separate-machines](placement-on-separate-machines.md): a unit at full size and three sites with that search, and where the time goes now.
+- [a-congested-router](a-congested-router.md): how a router tells its own slow path from an island.
+- [one-price-for-a-context](one-price-for-a-context.md): how long contexts are placed, and the cuts with a tier, with none and with peers. It supersedes kept-contexts.
+- [real-tiers](real-tiers.md): two stores on real vLLM, agents' goodput beside HAProxy, and a tier that slows.
+- [resting-machines](resting-machines.md): what makes a rest safe, the reserve, and why the day's goal is missed.
+- [power-hook](power-hook.md): where the times to wake are kept, and the hook's rules.
+- [a-days-ceilings](a-days-ceilings.md): one ledger entry for many ceilings, and ceilings beside rests.
+- [calibrating-a-wake](calibrating-a-wake.md): measuring a wake and a short linger.
+- [a-campus](a-campus.md): windows against cells and links on demand, joining, and what an idle gate, a plan and many sites cost.
+- [a-commands-timeline](a-commands-timeline.md): one record of a command's phases, for operators and drills.
+- [quiet-streams](quiet-streams.md): 50,000 streams on two cores, and why each keeps its own heartbeat.
+- [sending-only-new-text](sending-only-new-text.md): how a turn crosses to a peer without its earlier text.
 - [bearing-overload](bearing-overload.md): what a refusal costs, each change's gain past capacity, and what is still missed.
 - [cache-tiers](cache-tiers.md): simulating a tier for a campus, and what 0.7.0's planner makes of one.
 - [agents-scenario](agents-scenario.md): coding agents from a few statistics, beside a replay of recorded sessions.
@@ -31,7 +42,7 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [what-an-engine-remembers](what-an-engine-remembers.md): letting a decoder's own counters say whether a fetch may be lost.
 - [moves-that-cannot-be-exact](moves-that-cannot-be-exact.md): checking a continued prompt and its penalties, and what ends in an error.
 - [needless-moves](needless-moves.md): three moves with no fault, and a request that its engine defers.
-- [reading-long-prompts](reading-long-prompts.md): the CPU of a 400 KB turn, and each change's gain.
+- [reading-long-prompts](reading-long-prompts.md): the CPU of a 400 KB turn and of a short request, and each change's gain.
 - [checking-the-leaks-and-the-rewrite](checking-the-leaks-and-the-rewrite.md): an independent check, with its finds and records under faults.
 - [ceilings-by-name](ceilings-by-name.md): why a second ceiling leaves the first in force.
 - [plain-http](plain-http.md): why listening without TLS needs a flag.

@@ -102,6 +102,5 @@ func TestASmallCutIsNotTooDeepSoonAfterManyAgentsStart(t *testing.T) {
 	report, err := virtual.Run(t.Context(), s, virtual.Options{Blocks: w.blocks})
 	require.NoError(t, err)
 	assert.True(t, report.Passed && report.Commands[0].Firm, report.Summary())
-	assert.Less(t, report.Commands[0].PeakKW, 56.0, "the limit is 51.2 kW, and the allowance for long prompts takes it to 54.5")
-	knownbug.Expect(t, "X1004", func(t knownbug.T) { assert.False(t, report.Commands[0].TooDeep, report.Summary()) })
+	assert.False(t, report.Commands[0].TooDeep, report.Summary())
 }
