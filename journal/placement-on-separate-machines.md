@@ -1,6 +1,6 @@
 # Finding room on separate machines
 
-All figures are from simulated accelerators. The machines were virtual, with a tunnel for a network. They lost 13 to 17% of their time to their hosts in the large run, and their speeds differ by up to a factor of two.
+All figures are from simulated accelerators. The machines were virtual, with a tunnel for a network. They lost 13 to 19% of their time to their hosts in the large runs, and their speeds differ by up to a factor of two.
 
 ## The questions
 
@@ -25,76 +25,85 @@ A rehearsal at a twentieth of the size comes first, so that the large run is not
 | [A unit](#a-unit) | 3ab301bf | 84, 524 | The cut held, but dipped under 90% for a second as the rack died. 545 answers ran twice |
 | [Three sites](#a-called-site-and-two-receivers) | 91ca220f | 21, 126 | Invalid: the called site's routers shared a starved host, and its load host ran out of files |
 | Three sites | d22f38b5 | 28, 158 | The cut held through the loss of power. 2,244 refused, and 8 ran twice |
+| A unit | 70063be5 | 84, 524 | Firm and honest. 97 refused, 17 late with no stall seen, and 2 ran twice |
 
 ## A unit
 
 One southern site of the fleet, with no flexible work and no peers: 1,000 gates, 40 routers and 6,050 requests a second. It is called at 200 s for 90% of its offer, and loses its leader at 245 s, its busiest router at 260 and a rack at 275.
-Each column is one run. [0.7.0's](where-the-time-goes-0.7.md) was called 40 s later, on other machines.
+Each column is one run, and each on other machines. [0.7.0's](where-the-time-goes-0.7.md) was called 40 s later.
 
-| | 0.7.0 | 3ab301bf | The same in virtual time | Goal |
-|---|---|---|---|---|
-| Offer, kW | 1,314 | 1,573, or 5.3% under virtual time's | 1,661 | Within 5% |
-| Command | 1,200 | 1,415 | 1,495 | |
-| Cut from 30 s: mean, least | 740, 274 | **1,427, 1,264** | 1,525, 1,416 | |
-| Firm; steady; honest | No; no; no | No; no; yes | Yes; no; yes | All three |
-| Round trips: before, in the cut | Up to 4.7 | 1.17, 1.26 | 1.01, 1.12 | 1.3 |
-| Gates asked | Up to 4.7 | 2.12, **3.08** | 1.15, 1.82 | 2.5 |
-| Closed instances woken a second | Over 100 | 7.5 | 6.5 | |
-| Lost | 1 | 0 | 0 | 0 |
-| Ran twice | 93 | **545** | 0 | 0 |
-| Refused | 1 | **640** | 0 | 0 |
-| Late with no stall seen; with one | 109; about 2,850 | **732**; 7,213 | 14, of which 13 were unavoidable gaps | 0 |
-| Long turns that hit: before, in the cut | 63 to 65% | 69, 63% | 77, 74% | |
+| | 0.7.0 | First run | Second run | The second, in virtual time | Goal |
+|---|---|---|---|---|---|
+| Offer, kW | 1,314 | 1,573 | 1,607 | VOFFER | Within 5% |
+| Command | 1,200 | 1,415 | 1,446 | VCMD | |
+| Cut from 30 s: mean, least | 740, 274 | 1,427, 1,264 | **1,450, 1,376** | VCUT | |
+| Firm; steady; honest | No; no; no | No; no; yes | **Yes**; no; yes | VFIRM | All three |
+| Round trips: before, in the cut | Up to 4.7 | 1.17, 1.26 | 1.08, 1.36 | VTRIPS | 1.3 |
+| Gates asked | Up to 4.7 | 2.12, 3.08 | 1.27, 2.81 | VGATES | 2.5 |
+| Closed instances woken a second | Over 100 | 7.5 | 8.1 | VWAKES | |
+| Lost | 1 | 0 | 0 | 0 | 0 |
+| Ran twice | 93 | 545 | 2 | 0 | 0 |
+| Refused | 1 | 640 | 97 | VREF | 0 |
+| Late with no stall seen; with one | 109; about 2,850 | 732; 7,213 | 17; 119 | VLATE | 0 |
+| Punctual requests that met a stall | 7% | 13.2% | 7.6% | | At most 15% |
+| Long turns that hit: before, in the cut | 63 to 65% | 69, 63% | 75, 69% | VHITS | |
 
-So a slow search no longer turns into power. What failed has other causes:
+So a slow search no longer turns into power. The second run had the mends below, but also a third as many stalls and no starved router. It does not show how much each gave, and it did not test the mend for such a router.
+
+**The first run** failed for these reasons:
 
 - **The rack's dip.** The cut fell from 1,455 kW to 1,240 in 1.5 s, and was back after 3. Firm allows 1,274. The rack held 6.5 million tokens of large contexts, which had to be read again, and all work that could wait was already held.
   [That costs about 25 kW for each million](finding-room.md#the-loss-of-a-rack). The instances that it woke mostly took contexts that could be on time nowhere else.
 - **One starved router.** From 93 s the busiest router's machine lost about half of its cores to its host, and its echoes took up to 2.8 s. A fifth of its flows stalled at once, and their gates stopped those runs before the clients had reached another router.
   That is nearly all of the second runs. [Gates now wait longer for a congested router](a-congested-router.md).
 - **Refusals.** Nine in ten had spent all but 0.25 s of their first token's time at a stalled router, so they could only have been late. 0.7.0 accepted such requests. The scorer calls these refusals needless, since instances had room.
-- **Wide rounds.** A gate that was passed over for packet loss counted as a decline, and a router's own stall made gates seem to lag. Both widened rounds, and the first also took long turns from their homes. Both have been mended since.
+- **Wide rounds.** A gate that was passed over for packet loss counted as a decline, and a router's own stall made gates seem to lag. Both widened rounds, and the first also took long turns from their homes. Both were mended.
 - **The offer was about 8% too high for these machines.** From 17 to 50 s into the cut, the planner was at its floor through a rise of 12% in output tokens, and the cut was up to 3% short. Virtual time had 200 kW to spare then.
   Here a token took 40% longer before the cut, and instances packed less tightly than the forecast expects.
 
-None of the mends has run at this size.
+**The second run** missed these:
+
+- **Steady, for one second.** The rack took the cut from 1,477 kW to about 1,360. Nothing was changed that would make that dip half of the first, so a firm cut through a rack is still partly luck.
+- **Searches in the cut.** A request met 1.16 declines, since the pools were packed far more tightly than the planner's aim of 0.5. A mean of 100.3% for 90% of the offer also suggests that the offer is still too high.
+- **Refusals.** Of the 97, 95 had been kept too long by routers that were turning requests away. They came in bursts of up to 17 in a second.
+- **Two answers ran twice,** each moving 29 s after it began. We did not trace them, nor why the leader planned afresh after a gap of 0.8 s, at 271 s.
+- **Of the 17 late requests,** five were unavoidable gaps. The worst of all ten such gaps was 0.71 s over its reading, where 0.5 is allowed.
 
 ### Where the time goes
 
-**Power was first down by 90% after 7.7 s.** The least possible is about 4.3 s, which is the `floor` policy on this traffic for 0.7.0's smaller command of 1,200 kW. It was not run again for this one, whose limit is later.
+These figures are of the second run. **Power was down by 90% after 8.1 s.** The least possible is VFLOOR.
 
 | From the command's sending | Half | 90% | Last |
 |---|---|---|---|
-| At the leader; durable; planned; acknowledged, ms | | | 15; 19; 29; 34 |
-| Plan at each router, ms | 48 | 53 | 246 |
-| Plan at each gate, ms | 48 | 57 | 231 |
-| Closed large instance empty, s | 4.0 | 8.6 | 17.3 |
-| Closed small instance empty, s | 3.2 | 6.4 | 20.7 |
-| Power first down by 50, 90 and 100%, s | 3.4 | 7.7 | 12.8 |
-| Next leader's plan at each gate, ms from the kill | 344 | 360 | 502 |
+| At the leader; durable; planned; acknowledged, ms | | | 7; 12; 22; 26 |
+| Plan at each router, ms | 40 | 51 | 69 |
+| Plan at each gate, ms | 44 | 57 | 92 |
+| Closed large instance empty, s | 4.5 | 9.7 | 29.3 |
+| Closed small instance empty, s | 2.8 | 5.4 | 22.6 |
+| Power first down by 50, 90 and 100%, s | 3.7 | 8.1 | 17.3 |
+| Next leader's plan at each gate, ms from the kill | 387 | 411 | 554 |
 
-The command takes under 1% of the time, and the rest is waiting for running answers to end. The last small instance held an answer of 3,885 tokens, begun 10.5 s before the command.
-The last large ones held answers of about 600 tokens that began 3 to 9 s after it, so they had been given more work. We did not trace the last router and gate.
+The command takes about 1% of the time, and the rest is waiting for running answers to end. The last small instance held an answer of 4,134 tokens, begun 10.6 s before the command.
+The last large ones held answers of about 500 tokens that began 7 to 12 s after it, so they had been given more work.
 
 | A request, p50 / p99 ms | Large, before | Large, in the cut | Small, before | Small, in the cut |
 |---|---|---|---|---|
-| In the client, or at earlier routers | 0 / 37 | 0 / 42 | 0 / 50 | 0 / 55 |
-| Client to router and back | 7 / 87 | 8 / 188 | 7 / 82 | 8 / 155 |
-| Finding room | 6 / 83 | 5 / 69 | 7 / 74 | 6 / 92 |
-| Commit, gate, engine and back | 116 / 1,364 | 263 / 1,092 | 42 / 305 | 123 / 330 |
-| First token, of that sample | 144 / 1,601 | 288 / 1,641 | 67 / 401 | 153 / 602 |
-| First token in virtual time, of all | 95 / 909 | 190 / 1,115 | 33 / 270 | 101 / 323 |
+| In the client, or at earlier routers | 0 / 7 | 0 / 14 | 0 / 7 | 0 / 21 |
+| Client to router and back | 6 / 54 | 7 / 61 | 6 / 55 | 7 / 63 |
+| Finding room | 4 / 46 | 5 / 77 | 4 / 43 | 8 / 101 |
+| Commit, gate, engine and back | 106 / 1,200 | 238 / 1,068 | 40 / 301 | 129 / 337 |
+| First token | 126 / 1,265 | 259 / 1,168 | 55 / 330 | 157 / 416 |
 
-Finding room now takes one round trip of this network, in a deep cut as outside it.
+Finding room takes the typical request one or two round trips of this network, and is 2 to 7% of its first token's time.
 
 | Machines' time until 90% | Machines | Computing | Kernel, with sending | Disk | Lost to the host | Idle | Processes' cores and GB in the cut |
 |---|---|---|---|---|---|---|---|
-| Controllers | 3 | 6% | 12% | 0% | 4% | 78% | 0.9, 0.5 |
-| Routers | 36 | 11% | 27% | 0% | 15% | 46% | 22.8, 9.9 |
-| Gates and simulators | 32 | 14% | 18% | 0% | 17% | 52% | 32.6, 68; and 28.4, 44 |
-| Load | 12 | 12% | 24% | 0% | 13% | 51% | 19.4, 8.9 |
+| Controllers | 3 | 6% | 13% | 0% | 19% | 62% | 0.9, 0.5 |
+| Routers | 36 | 10% | 26% | 0% | 13% | 51% | 20.8, 9.8 |
+| Gates and simulators | 32 | 12% | 17% | 0% | 17% | 54% | 30.0, 68; and 27.2, 44 |
+| Load | 12 | 11% | 23% | 0% | 17% | 48% | 18.3, 8.9 |
 
-No machine was over half busy. So the cut waits for answers, and the late requests waited for stalled machines. Neither is a matter of CPU.
+No machine was half busy over the run. So the cut waits for answers, and most late requests waited for stalled machines.
 
 ## A called site and two receivers
 
@@ -121,6 +130,6 @@ The second gave each of those routers a machine, and had the mends above:
 
 ## What to ask next
 
-1. Larkspur and the unit, twice each, on the mended build, and the unit with no cut at 15,800 requests a second. Neither Larkspur nor that load has run since 0.7.0.
-2. Whether the offer can allow for a rack. Aiming deeper would not do: this run already peaked at 105.7%, so it would trade a dip for a cut that is not steady.
+1. Larkspur and the unit, twice each, and the unit with no cut at 15,800 requests a second. Neither Larkspur nor that load has run since 0.7.0.
+2. Whether the offer can allow for a rack. Aiming deeper would not do: the first run already peaked at 105.7%, so it would trade a dip for a cut that is not steady.
 3. Whether the forecast can learn how tightly a site really packs, before a cut shows it.
