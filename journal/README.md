@@ -33,6 +33,7 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [needless-moves](needless-moves.md): three moves with no fault, and a request that its engine defers.
 - [reading-long-prompts](reading-long-prompts.md): the CPU of a 400 KB turn, and each change's gain.
 - [checking-the-leaks-and-the-rewrite](checking-the-leaks-and-the-rewrite.md): an independent check, with its finds and records under faults.
+- [checking-turns](checking-turns.md): an independent check of kept text, new salts, the decoder and HTTP/2, with peers of 0.7.0 and faults.
 - [ceilings-by-name](ceilings-by-name.md): why a second ceiling leaves the first in force.
 - [plain-http](plain-http.md): why listening without TLS needs a flag.
 
