@@ -29,7 +29,7 @@ Once a guest is admitted, its router gives the gate the new list. The old one wa
 
 - **A client cannot claim a text.** It never gives a hash: its router makes one from the bytes that it sent. The prefix chain's xxHash would not do, since collisions can be made.
 - **Texts are kept by site and key,** so neither a peer nor a key can learn by timing what another has sent.
-- **The guess is not made** for a first turn or a moved answer, or unless the peer's time to decide is over twice the round trip.
+- **The guess is not made** for a first turn or a moved answer, or unless the peer's time to decide is over two round trips and 0.3 s.
 - **A router of 0.7.0** does not say in its pings that it keeps text, and is sent everything. A gate of 0.7.0 closes the stream, which is a miss.
 
 ## What it gains
