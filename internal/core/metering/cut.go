@@ -32,7 +32,7 @@ func (e *Estimator) Cut(commandID string, baselineKW float64) Cut {
 	cut.ProvenKW = baselineKW + e.lacksKW(b) - e.NowKW() - e.aheadKW - e.surgeKW() - cut.DoubtKW
 
 	ownBaselineKW := baselineKW + e.correctionKW(b)
-	cut.OwnKW = ownBaselineKW - e.PowerKW() + e.Floor.DriftKW - b.DriftKW - b.AllowedKW - e.Fleet.JoinedKW
+	cut.OwnKW = ownBaselineKW - e.PowerKW() + e.Floor.DriftKW - b.DriftKW - b.AllowedKW - e.Fleet.JoinedKW - e.unshownRestKW(b.DriftKW)
 	cut.OwnErrorKW = math.Hypot(e.errorKW(e.Work.minus(b.Work)), unseenKW)
 	if m.Believed != nil {
 		cut.Metered = &Sample{AtS: e.takenS(m.Believed.AtS), KW: ownBaselineKW - m.Believed.KW}

@@ -65,6 +65,12 @@ func (e *Estimator) RestedKW() float64 {
 	return e.Rested.KW - missingKW + e.unsettledKW()
 }
 
+// unshownRestKW is the fall, with its cooling, that the work has been given for resting machines and that the floor has taken back since
+// it had fromDriftKW. A meter cannot tell that from a rise in other load, so this errs high.
+func (e *Estimator) unshownRestKW(fromDriftKW float64) float64 {
+	return numeric.Clamp(e.Floor.DriftKW-max(e.Rested.DriftKW, fromDriftKW), 0, e.SettledGain()*e.Rested.KW)
+}
+
 // IdleShare is what the machines draw when idle, as a share of what the config says, as far as the floor shows it to be less.
 func (e *Estimator) IdleShare() float64 {
 	if !e.Floor.Fixed {

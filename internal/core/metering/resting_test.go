@@ -34,6 +34,7 @@ func TestARestCountsAsFarAsTheMeterShowsIt(t *testing.T) {
 		assert.InDelta(t, c.countedKW-25, s.RestedKW(), 50, name)
 		assert.Less(t, s.overclaimKW, 0.05*cutKW, name)
 		if c.countedKW == c.trueKW {
+			assert.InDelta(t, s.trueCutKW(), s.proven().OwnKW, 50, name)
 			assert.InDelta(t, s.trueCutKW(), s.proven().ProvenKW, 30, name)
 		}
 	}
