@@ -212,6 +212,7 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [budgets-for-chance](budgets-for-chance.md): how CI judges misses that only some seeds have.
 - [promise-check](promise-check.md): an independent record of what clients sent and got.
 - [checking-the-power-side](checking-the-power-side.md): commands, status and limits under faults, and which changed tests had become less strict.
+- [checking-rest](checking-rest.md): resting machines on real processes, under faults and beside other features.
 - [checking-answers-on-vllm](checking-answers-on-vllm.md): more parsers, two moves in a row, and what a move cannot keep.
 - [checking-the-keys](checking-the-keys.md): records of the key table and the handle under faults.
 - [checking-the-release](checking-the-release.md): all features together on real processes; a quiet site that kept no feed's ceiling, and a job that stopped waiting.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/rest"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 // rig is a leader whose ledger, gates and hook answer at once. Its 100 machines have one instance each, and are in racks of ten.
@@ -117,6 +118,19 @@ func TestAMachineThatDoesNotClearOrStopIsPassedOver(t *testing.T) {
 	assert.Equal(t, rest.Awake, r.State("m10", true))
 	assert.Equal(t, 60, r.count(rest.Off))
 	assert.Contains(t, r.Status(r.Machines).Problems[0], "m0, m10")
+}
+
+func TestAMachineThatIsCordonedWhileOffWakesOrIsNamed(t *testing.T) {
+	r := newRig()
+	r.run(100)
+	require.Equal(t, rest.Off, r.State("m0", false))
+	r.Machines[0].Needed, r.Machines[0].Instances = true, []int{0} // as the planner gives a cordoned machine
+	r.LackKW, r.SurgeKW = math.Inf(-1), 1000
+	r.run(600)
+	require.LessOrEqual(t, r.count(rest.Off), 1)
+	knownbug.Expect(t, "RS2", func(t knownbug.T) {
+		assert.True(t, r.State("m0", false) != rest.Off || len(r.Status(r.Machines).Problems) > 0)
+	})
 }
 
 func TestAFewMoreWakeThanAreNeededAndOthersWhenThoseAreStuck(t *testing.T) {
