@@ -41,7 +41,7 @@ Output that cannot be continued should fail even with that field, but that was n
 **`own_cut_kw` counted rests that the meter did not show.** With the hung shutdowns, status gave "Engines' cut" as 15.0 kW, for a true cut of 2.3. A machine's expected fall goes into the work, and what the meter does not show goes into the floor, which this figure leaves out.
 It now takes off what the floor has risen by since those machines settled, up to their fall. The same run then gave 2.9, 3.7 and 4.3 kW, for true cuts of 2.6, 3.1 and 3.2. The cost is that a rise in other load beside resting machines lowers the figure.
 
-**A long command that needs no rest takes over the time to wake (RS1).** A ceiling of 10 kW for 200 s lay within one of 500 kW for 8 hours, on a site that draws about 35. When the first ended, the machines that were still off got the second's end as their time to wake.
+**A long command that needs no rest takes over the time to wake (RS3).** A ceiling of 10 kW for 200 s lay within one of 500 kW for 8 hours, on a site that draws about 35. When the first ended, the machines that were still off got the second's end as their time to wake.
 The controllers were killed 25 s later. Two machines were still off after 7 minutes, and the hook had them down for 8 hours. With no long ceiling they woke. `HeldUntil` asks whether the commands that follow need rests, but not whether the one in force does.
 The window lasts until the last machine is ordered on, and the last few wait for the others to come back.
 

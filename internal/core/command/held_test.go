@@ -17,5 +17,5 @@ func TestACeilingThatNeedsNoRestKeepsNoMachineOff(t *testing.T) {
 	s.submit(10, cut("deep", 3000, 590, ceiling))
 	require.Equal(t, at(600), s.HeldUntil(at(300), awakeKW))
 	s.order(610)
-	knownbug.Expect(t, "RS1", func(t knownbug.T) { assert.WithinRange(t, s.HeldUntil(at(610), awakeKW), time.Time{}, at(610)) })
+	knownbug.Expect(t, "RS3", func(t knownbug.T) { assert.WithinRange(t, s.HeldUntil(at(610), awakeKW), time.Time{}, at(610)) })
 }
