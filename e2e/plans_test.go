@@ -20,10 +20,10 @@ import (
 // awaitStatus polls one controller until its status satisfies holds.
 func awaitStatus(t *testing.T, cluster *local.Cluster, controller *local.Process, holds func(gjson.Result) bool) (status gjson.Result) {
 	t.Helper()
-	require.Eventually(t, func() bool {
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
 		code, reply := call(t, http.MethodGet, controller.URL+"/v1/status", cluster.OperatorToken, "")
 		status = gjson.Parse(reply)
-		return code == http.StatusOK && holds(status)
+		assert.True(c, code == http.StatusOK && holds(status), reply)
 	}, patience, poll)
 	return status
 }
