@@ -77,7 +77,10 @@ func TestTheConfigChangesWithoutARestart(t *testing.T) {
 }
 
 func TestAModelIsRemovedInOneEditWhileItsGatesServeAnother(t *testing.T) {
-	cluster := startCluster(t, func(o *local.Options) { o.Fleet.Routers = 1 })
+	// The removed engines go on drawing power. A meter can rightly show that as a step in other load, which is a warning of its own.
+	cluster := startCluster(t, func(o *local.Options) {
+		o.Fleet.Routers, o.Edit = 1, func(site *config.Config) { site.Meter.URL = "" }
+	})
 	operator := operatorOf(cluster, cluster.Controllers...)
 	chat := func(class string, tokens int) int {
 		code, _ := call(t, http.MethodPost, cluster.Routers[0].URL+"/v1/chat/completions", cluster.APIKey, chatBody(class, tokens))
