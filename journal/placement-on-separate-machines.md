@@ -34,21 +34,21 @@ Each column is one run, and each on other machines. [0.7.0's](where-the-time-goe
 
 | | 0.7.0 | First run | Second run | The second, in virtual time | Goal |
 |---|---|---|---|---|---|
-| Offer, kW | 1,314 | 1,573 | 1,607 | VOFFER | Within 5% |
-| Command | 1,200 | 1,415 | 1,446 | VCMD | |
-| Cut from 30 s: mean, least | 740, 274 | 1,427, 1,264 | **1,450, 1,376** | VCUT | |
-| Firm; steady; honest | No; no; no | No; no; yes | **Yes**; no; yes | VFIRM | All three |
-| Round trips: before, in the cut | Up to 4.7 | 1.17, 1.26 | 1.08, 1.36 | VTRIPS | 1.3 |
-| Gates asked | Up to 4.7 | 2.12, 3.08 | 1.27, 2.81 | VGATES | 2.5 |
-| Closed instances woken a second | Over 100 | 7.5 | 8.1 | VWAKES | |
+| Offer, kW | 1,314 | 1,573 | 1,607 | 1,658 | Within 5% |
+| Command | 1,200 | 1,415 | 1,446 | 1,492 | |
+| Cut from 30 s: mean, least | 740, 274 | 1,427, 1,264 | **1,450, 1,376** | 1,516, 1,439 | |
+| Firm; steady; honest | No; no; no | No; no; yes | **Yes**; no; yes | Yes; no; yes | All three |
+| Round trips: before, in the cut | Up to 4.7 | 1.17, 1.26 | 1.08, 1.36 | 1.02, 1.22 | 1.3 |
+| Gates asked | Up to 4.7 | 2.12, 3.08 | 1.27, 2.81 | 1.17, 2.17 | 2.5 |
+| Closed instances woken a second | Over 100 | 7.5 | 8.1 | 5.6 | |
 | Lost | 1 | 0 | 0 | 0 | 0 |
 | Ran twice | 93 | 545 | 2 | 0 | 0 |
-| Refused | 1 | 640 | 97 | VREF | 0 |
-| Late with no stall seen; with one | 109; about 2,850 | 732; 7,213 | 17; 119 | VLATE | 0 |
+| Refused | 1 | 640 | 97 | 0 | 0 |
+| Late with no stall seen; with one | 109; about 2,850 | 732; 7,213 | 17; 119 | 11, all unavoidable gaps | 0 |
 | Punctual requests that met a stall | 7% | 13.2% | 7.6% | | At most 15% |
-| Long turns that hit: before, in the cut | 63 to 65% | 69, 63% | 75, 69% | VHITS | |
+| Long turns that hit: before, in the cut | 63 to 65% | 69, 63% | 75, 69% | 76, 71% | |
 
-So a slow search no longer turns into power. The second run had the mends below, but also a third as many stalls and no starved router. It does not show how much each gave, and it did not test the mend for such a router.
+So a slow search no longer turns into power, and the second run's offer was 3.1% under virtual time's. The second run had the mends below, but also a third as many stalls and no starved router. It does not show how much each gave, and it did not test the mend for such a router.
 
 **The first run** failed for these reasons:
 
@@ -71,7 +71,7 @@ So a slow search no longer turns into power. The second run had the mends below,
 
 ### Where the time goes
 
-These figures are of the second run. **Power was down by 90% after 8.1 s.** The least possible is VFLOOR.
+These figures are of the second run. **Power was down by 90% after 8.1 s.** The least possible is 5.1 s, which is the `floor` policy in virtual time for the same command: it admits nothing. Virtual time also took 8.1 s, for its own command.
 
 | From the command's sending | Half | 90% | Last |
 |---|---|---|---|
