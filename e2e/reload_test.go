@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"net/http"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -77,10 +78,13 @@ func TestTheConfigChangesWithoutARestart(t *testing.T) {
 }
 
 func TestAModelIsRemovedInOneEditWhileItsGatesServeAnother(t *testing.T) {
-	// The removed engines go on drawing power. A meter can rightly show that as a step in other load, which is a warning of its own.
-	cluster := startCluster(t, func(o *local.Options) {
-		o.Fleet.Routers, o.Edit = 1, func(site *config.Config) { site.Meter.URL = "" }
-	})
+	t.Parallel()
+	t.Run("with a meter", func(t *testing.T) { removeAModel(t, func(*config.Config) {}) })
+	t.Run("with none", func(t *testing.T) { removeAModel(t, func(site *config.Config) { site.Meter.URL = "" }) })
+}
+
+func removeAModel(t *testing.T, edit func(*config.Config)) {
+	cluster := startCluster(t, func(o *local.Options) { o.Fleet.Routers, o.Edit = 1, edit })
 	operator := operatorOf(cluster, cluster.Controllers...)
 	chat := func(class string, tokens int) int {
 		code, _ := call(t, http.MethodPost, cluster.Routers[0].URL+"/v1/chat/completions", cluster.APIKey, chatBody(class, tokens))
@@ -129,5 +133,12 @@ func TestAModelIsRemovedInOneEditWhileItsGatesServeAnother(t *testing.T) {
 	assert.Equal(t, http.StatusOK, <-running)
 
 	restartGates()
-	awaitStatus(t, cluster, cluster.Controllers[0], func(status gjson.Result) bool { return status.Get("health.condition").String() == "healthy" })
+	// The removed engines go on drawing power, and the gates' trials are a burst. A meter may show either, and status then warns of it.
+	ofMeter := regexp.MustCompile(`^(the facility meter stepped by|a reading of the facility meter was set aside)`)
+	awaitStatus(t, cluster, cluster.Controllers[0], func(status gjson.Result) bool {
+		condition, warnings := status.Get("health.condition").Str, status.Get("warnings").Array()
+		onlyOfMeter := len(warnings) > 0 && !slices.ContainsFunc(warnings, func(warning gjson.Result) bool { return !ofMeter.MatchString(warning.Str) })
+		ailing := status.Get("pools.#(down>0)").Exists() || status.Get("silent.#").Int()+status.Get("old_plan.#").Int()+status.Get("health.dead_controllers.#").Int() > 0
+		return condition == "healthy" || condition == "degraded" && onlyOfMeter && !ailing
+	})
 }

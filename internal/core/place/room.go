@@ -9,7 +9,7 @@ import (
 )
 
 // Gates say how long a prompt each instance could take: to all routers with the plan, and to one in each reply or notice.
-// A search first asks those that have said enough. What they say is too old to wake an instance or to refuse a request on,
+// Unless its pool is full, a search first asks those that have said enough. What they say is too old to wake an instance or to refuse a request on,
 // so before either it asks all that could have gained the room since.
 
 const (
