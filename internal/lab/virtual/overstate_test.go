@@ -163,10 +163,12 @@ func TestTheOfferIsFirmJustAfterEveryKeyChanges(t *testing.T) {
 
 func TestTheOfferIsFirmJustAfterATenantsAnswersTurnLonger(t *testing.T) {
 	t.Parallel()
-	s := seeded(t, "predictions/longer-key", 0.04, 1)
-	s.Traffic.Clients.Lengthen.AtS = 60
-	offerKW, firmKW := offerAndTruth(t, s, 63)
-	knownbug.Expect(t, "C6", func(t knownbug.T) { assert.LessOrEqual(t, offerKW, firmKW) })
+	knownbug.Sometimes(t, "C6", knownbug.Rate{Missed: 23, Of: 24}, func(seed uint64) bool {
+		s := seeded(t, "predictions/longer-key", 0.04, seed)
+		s.Traffic.Clients.Lengthen.AtS = 60
+		offerKW, firmKW := offerAndTruth(t, s, 63)
+		return offerKW > firmKW
+	})
 }
 
 func TestNeitherEarlierLoadNorALowSpikeIsClaimedAsACut(t *testing.T) {
