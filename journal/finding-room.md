@@ -59,7 +59,7 @@ The trial had passed the shipped scenarios. The long tests, and a run on 84 mach
 | A surge had needless refusals on 17 seeds of 17, for 13 of 24 | Gates are less cautious with a last resort than their room shows | The allowance for a last resort is 1 s, and the trial's bound of 24 is gone | 9 of 17, at the same cost. An allowance of 2 s asked 2.65 gates for 1.83 |
 | On real machines a request asked 2.12 gates with no cut, with 0.17 declines | By their counts of rounds and proposals, about 7% of requests had passed over a gate that accepted, as lossy or lagging. That counted as a decline, and widened both the next round and all first rounds | Only a gate's own refusal counts. A router's own stall makes no gate lag, and a long context stays at a lossy home | Not yet measured on separate machines |
 | A request asked 2.35 gates at half size | Rounds doubled, from 3 | They grow by half, from 2 | 2.17 gates, and 1.19 round trips for 1.17 |
-| A surge at a site with a peer had twice the refusals: 83 to 155 on six seeds, for 39 to 63 before room | A full pool's search has no second pass, so it refused by room that was up to a plan old | Its few proposals to lanes ignore room | 45 to 93, measured while an opening's group ignored room too. That cost an overload on 200 system prompts a tenth of its answers on one seed of two, so groups still heed it. The allowance of 0.3 s there gave 29 to 72, but in an overload it admitted long prompts half as often as short ones, against 0.84 to 0.99 now. A second pass in every search gave 50 to 83. The figures at 15,700 requests a second are from before this. Notices and the rounds' width were not the cause |
+| A surge at a site with a peer had twice the refusals: 83 to 155 on six seeds, for 39 to 63 before room | A full pool's search has no second pass, so it refused by room that was up to a plan old | Its few proposals to lanes ignore room | 45 to 93, measured while all requests did so. That cost an overload on 200 system prompts a tenth of its answers on one seed of two, so those with a known opening still heed room. Heeding it only in an opening's group failed two other tests. Each of these forms was judged on few seeds, and the tests of overload pass or fail with small changes. The allowance of 0.3 s there gave 29 to 72, but in an overload it admitted long prompts half as often as short ones, against 0.84 to 0.99 now. A second pass in every search gave 50 to 83. The figures at 15,700 requests a second are from before this. Notices and the rounds' width were not the cause |
 
 Giving the last resorts of a long prompt to the instances with most room, in place of those with least load, changed nothing.
 

@@ -71,7 +71,9 @@ func (s *Search) lacksRoom(nowS float64, i *instance) bool {
 		return s.placer.roomTokens(nowS, i) < 1
 	case from >= fromLastResort:
 		return s.last.proposals > len(blindWindows) && shortS > hopelessS
-	case from != fromOpening && s.shortened(nowS): // A full pool's search has no second pass, and an allowance would favour short prompts.
+	case s.context.openingShare == 0 && s.shortened(nowS):
+		// A full pool's search has no second pass, and an allowance would favour short prompts.
+		// A request with a known opening gains by keeping to its group.
 		return false
 	case s.doubtsRooms:
 		return (from < fromOverflow || s.overflowed.cost < empty) && shortS > gainedS
