@@ -39,8 +39,8 @@ func (r *request) blocks(salt uint64) (names []uint64, blockTokens int) {
 	system, session := pieces(&r.arrival)
 	losses, _ := slices.BinarySearch(r.world.options.CachesLostAtS, r.world.nowS)
 	salt += xxhash.Sum64String(r.arrival.Key) + uint64(losses)<<32 // no key finds another's blocks, even in a session of the same name
-	system, session = system+salt, session+salt
 	systemBlocks := r.arrival.SystemTokens / cacheBlockTokens
+	system, session = system+salt, session+salt+uint64(systemBlocks)<<44 // a name stands for all the text before it too
 	count := systemBlocks
 	if r.arrival.Session != "" {
 		count = (r.PromptTokens + r.WantTokens) / cacheBlockTokens

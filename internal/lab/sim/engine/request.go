@@ -50,7 +50,7 @@ type Request struct {
 	// evictedTokens is how many it had at its last eviction.
 	evictedTokens int
 	stints        []stint
-	pinned        []blockID
+	pinned        pins
 	// foundTokens were in KV memory when the tier was last asked, and the tier has been given writtenTokens.
 	foundTokens, writtenTokens int
 }
