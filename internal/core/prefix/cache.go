@@ -33,6 +33,9 @@ type Cache struct {
 	// It is a slice since every report reads it, and a linked list made that wait for memory at each context.
 	idle       []*Context
 	idleTokens int
+	// The last safeContexts of idle, with safeTokens of their own, were too recent to be pushed out when Crowding last looked.
+	// It goes on from there, and so reads few contexts.
+	safeContexts, safeTokens int
 	// releasedTokens is the most by which a depth can have fallen since depths were last recorded.
 	releasedTokens int
 	// openings has an entry for each way in which its contexts begin.
@@ -50,7 +53,8 @@ type Context struct {
 	filed
 	// kept is set if it is likely to return, idle while it is in the Cache's list, and gone once it is forgotten.
 	kept, idle, gone bool
-	counted          bool
+	// safe is set while it is among the Cache's safeContexts.
+	safe, counted bool
 	// The router put the prompt at estimatedTokens, and the engine at promptTokens. tokens has the answer too.
 	estimatedTokens, promptTokens, tokens int
 	// sharedTokens of its start are counted with sharer, which has used them since.
@@ -190,6 +194,9 @@ func (c *Cache) share(earlier, later *Context, tokens int) {
 	if earlier.idle {
 		c.idleTokens += earlier.ownTokens() - before
 	}
+	if earlier.safe {
+		c.safeTokens += earlier.ownTokens() - before
+	}
 }
 
 // takeBack makes a context that is ending the last user of its start, if the one that used it since has ended first.
@@ -224,9 +231,13 @@ func (c *Cache) Release(nowS float64, context *Context, answerTokens, busyTokens
 		c.keptAtS = nowS
 	}
 	if last := len(c.idle) - 1; last >= 0 && len(context.marks) == 0 && len(c.idle[last].marks) == 0 {
-		c.idle[last].tokens += context.tokens // neither can be found again, so one stands for both
+		both, safe := c.idle[last], c.idle[last].safe // neither can be found again, so one stands for both
+		c.setSafe(both, false)
+		both.tokens += context.tokens
+		c.setSafe(both, safe)
 	} else {
 		context.idle, c.idle = true, append(c.idle, context)
+		c.setSafe(context, true)
 	}
 	for {
 		oldest := c.idle[0]
@@ -256,6 +267,7 @@ func (c *Cache) forget(context *Context) {
 		}
 	}
 	c.forgetOpening(context)
+	c.setSafe(context, false)
 	context.idle, context.gone = false, true
 }
 

@@ -15,8 +15,10 @@ func (c *Cache) Crowding(nowS float64, busyTokens int) float64 {
 	if nowS > c.keptAtS+returnsWithinS {
 		return 0
 	}
-	pushedFrom, depthTokens, wantedTokens := (1-contextShare)*c.reachTokens, float64(busyTokens), 0.0
-	for _, context := range slices.Backward(c.idle) {
+	pushedFrom := (1 - contextShare) * c.reachTokens
+	c.keepSafe(int(pushedFrom) - busyTokens)
+	depthTokens, wantedTokens := float64(busyTokens+c.safeTokens), 0.0
+	for _, context := range slices.Backward(c.idle[:len(c.idle)-c.safeContexts]) {
 		if depthTokens >= c.reachTokens {
 			break
 		}
@@ -27,4 +29,27 @@ func (c *Cache) Crowding(nowS float64, busyTokens int) float64 {
 		}
 	}
 	return wantedTokens / max(contextShare*c.reachTokens, 1)
+}
+
+// keepSafe makes the safe contexts as many of the latest as have at most so many tokens.
+func (c *Cache) keepSafe(tokens int) {
+	for c.safeContexts > 0 && c.safeTokens > tokens {
+		c.setSafe(c.idle[len(c.idle)-c.safeContexts], false)
+	}
+	for _, next := range slices.Backward(c.idle[:len(c.idle)-c.safeContexts]) {
+		if c.safeTokens+next.ownTokens() > tokens {
+			return
+		}
+		c.setSafe(next, true)
+	}
+}
+
+func (c *Cache) setSafe(context *Context, safe bool) {
+	switch {
+	case safe && !context.safe:
+		c.safeContexts, c.safeTokens = c.safeContexts+1, c.safeTokens+context.ownTokens()
+	case !safe && context.safe:
+		c.safeContexts, c.safeTokens = c.safeContexts-1, c.safeTokens-context.ownTokens()
+	}
+	context.safe = safe
 }
