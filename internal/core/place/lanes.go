@@ -38,7 +38,7 @@ func (p *Placer) lanesOf(nowS float64, pool *pool) *lanes {
 		return l
 	}
 	// Roles change with time alone once a plan goes stale.
-	*l = lanes{plan: p.held.Plan, untilS: nowS + 2*plan.PeriodS, byRole: l.byRole}
+	*l = lanes{plan: p.held.Plan, untilS: nowS + 2*plan.PeriodS, byRole: l.byRole, market: l.market.emptied()}
 	for role := range l.byRole {
 		l.byRole[role] = l.byRole[role][:0]
 	}

@@ -44,6 +44,11 @@ type market struct {
 	busy, vacant, empty []*instance
 }
 
+// emptied returns a market that has yet to be made, with this one's memory.
+func (m *market) emptied() market {
+	return market{busy: m.busy[:0], vacant: m.vacant[:0], empty: m.empty[:0]}
+}
+
 // quotes are the instances of one pool that a search has priced and has yet to ask, the cheapest first.
 type quotes struct {
 	pool *pool
@@ -61,7 +66,8 @@ func (p *Placer) marketOf(nowS float64, pool *pool) *market {
 	if m.made && m.loadsAtS == p.loadsAtS {
 		return m
 	}
-	*m = market{made: true, loadsAtS: p.loadsAtS, rooms: p.loads.Rooms(p.roster.SlotCount)}
+	*m = m.emptied()
+	m.made, m.loadsAtS, m.rooms = true, p.loadsAtS, p.loads.Rooms(p.roster.SlotCount)
 	if p.held.Unsteered(nowS) || l.plan.Numbering != p.roster.Numbering || !m.rooms.Priced() || nowS-p.loadsAtS > plan.StaleS {
 		return m
 	}

@@ -1,6 +1,8 @@
 package virtual
 
 import (
+	"slices"
+
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/attempt/local"
 	"github.com/ebbgate/ebbgate/internal/core/failover"
@@ -124,8 +126,10 @@ func (w *world) watchReach() {
 				}
 			}
 		}
-		for _, r := range w.live {
-			r.call.leaveIfUnheard()
+		if slices.ContainsFunc(w.routers, func(r *router) bool { return r.core.Reach.Position() != reach.Mainland }) {
+			for _, r := range w.live {
+				r.call.leaveIfUnheard()
+			}
 		}
 	})
 }
