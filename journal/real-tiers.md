@@ -21,7 +21,9 @@ The trial in virtual time had missed these:
 - **A miss's time is no load's time.** It is reported only once the load is known to have been one, or a lost tier would seem a slow one for good.
 - **A new salt cannot be given to every engine.** A new mark would change what the model reads, and so the rest of a moved answer. llama.cpp would take a second salt for a second sender, and turn its cache off. Such a gate drops the salt, and plans for the load. The gate, and not the router, therefore salts the chain of hashes.
 - **Only `cache_salt` changes.** Changing the key's whole namespace was one line, but would have renamed its sessions and media too.
-- **A store outlives its weights.** vLLM's names blocks by the model's name and settings, so new weights under an old name get old blocks. I did not mix the revision into the salt: two gates can name the same weights differently, which would end all sharing. The manual says to use a new store.
+- **A store outlives its weights.** vLLM's names blocks by the model's name and settings, so new weights under an old name get old blocks. At first I did not mix the revision into the salt, since two gates can name the same weights differently, and only the manual said to use a new store. But that traded a wrong answer for hits, so the revision is now in each salt and mark.
+  No rounding of a fingerprint could keep both, since any has edges. A name that the roster chose for each cluster of fingerprints would change as gates come and go, and empty every cache when it did. So engines whose fingerprints differ as text share nothing until they get one `--revision`.
+  A moved answer keeps the revision that it began with, or its mark would change under it.
 
 vLLM's guide has an experimental `max_load_tokens` for each request. It would replace the salt, keep the hits in KV memory, and work beside marks. It is the next thing to try.
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -244,7 +245,8 @@ func (in *instance) propose(propose *wire.Proposal, view *feed.View) (*run, wire
 	if in.engine.CacheOff() { // so that no hit is counted on
 		propose.Chain = nil
 	}
-	if !in.engine.Proved().TakesNewSalts() {
+	takesSalts := in.engine.Proved().TakesNewSalts()
+	if !takesSalts {
 		propose.Passage = propose.Passage.Unsalted()
 	}
 	propose.Workers = propose.Workers && in.canFetch(propose)
@@ -262,7 +264,10 @@ func (in *instance) propose(propose *wire.Proposal, view *feed.View) (*run, wire
 	reply.HandoverS, reply.Wakes = ticket.HandoverS(), ticket.Wakes()
 	reply.Run = cmp.Or(propose.Run, in.gate.answers.newID())
 	r := &run{id: reply.Run, key: propose.Key, digest: propose.Digest, in: in, model: reply.Model, adapter: propose.Adapter, body: body}
-	r.kept.account, r.marked, r.salt = accountOf(propose), in.marks, propose.Passage.Salt
+	r.kept.account, r.marked, r.cacheName = accountOf(propose), in.marks, cacheName(propose, reply.Model)
+	if takesSalts {
+		r.salt = r.cacheName + "\x00" + strconv.FormatUint(propose.Passage.Salt, 16)
+	}
 	r.engine = in.engine.Serving(in.wanted(now, propose.Adapter))
 	if r.startS = ticket.StartS(); in.spec.Profile.NamedRanks() > 1 {
 		r.rank = new(ticket.Rank())

@@ -68,7 +68,7 @@ func (in *instance) answeringRank(ctx context.Context, model string, ranks int) 
 // parse returns a committed request as its engine must get it.
 func (r *run) parse(commit *gatelink.Commit) (request *chat.Request, rejection *chat.Error) {
 	if r.marked = r.marked && commit.Endpoint == chat.Chat; r.marked {
-		request, rejection = chat.Chat.ParseAgain(upstream.WithMark(commit.Body, commit.Namespace), nil)
+		request, rejection = chat.Chat.ParseAgain(upstream.WithMark(commit.Body, commit.Namespace+chat.Namespace("\x00"+r.cacheName)), nil)
 		if rejection == nil {
 			rejection = upstream.CheckMarkable(request)
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
 
 // These suffixes keep answers from moving between engines whose revisions would otherwise have one name.
@@ -13,6 +14,15 @@ const (
 	// changedSuffix is for weights that compute otherwise than those which the gate's own revision was given for.
 	changedSuffix = "+changed"
 )
+
+// cacheName names the weights under which a run's prompt is cached. A tier may know a model only by its name, and would then
+// give new weights the blocks of old ones. A moved answer keeps the name that it began with, and so its mark and its context.
+func cacheName(propose *wire.Proposal, served wire.Model) string {
+	if propose.Generated > 0 && propose.Only != nil && !propose.AnyRevision {
+		return propose.Only.Revision
+	}
+	return served.Revision
+}
 
 // nameRevision brings the instance's revision up to date, and reports whether that has changed it. The caller holds mu.
 func (in *instance) nameRevision() (changed bool) {

@@ -44,8 +44,8 @@ type run struct {
 	context *heldContext
 	// marked is set if its revision marks chat prompts. The commit of another API's request clears it.
 	marked bool
-	// salt is added to the request's cache salt.
-	salt uint64
+	// cacheName is part of its mark, and salt is added to its cache salt. Both keep it from what other weights have cached.
+	cacheName, salt string
 
 	mu sync.Mutex
 	// answer is nil until the commit.

@@ -2,12 +2,15 @@ package router_test
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
 	"github.com/ebbgate/ebbgate/internal/base/socket/sockettest"
@@ -78,4 +81,42 @@ func TestAGateNoticesNewWeightsByTheEnginesCountersAlone(t *testing.T) {
 		m.large.moreMetrics.Store(new("sglang:prompt_tokens_total 0"))
 		s.await("another revision", func() bool { return !fleet.Continues(before, m.revision()) })
 	})
+}
+
+// A store may know a model only by its name, so the salt or the mark must tell its weights apart.
+func TestTwoSetsOfWeightsShareNoCachedPrompt(t *testing.T) {
+	for name, part := range map[string]string{"salts": "cache_salt", "marks": "messages.0.content"} {
+		sockettest.RunOnFakeTime(t, name, func(t *testing.T) {
+			w, store := &weighed{maker: "vllm"}, new(sync.Map)
+			s := newSite(t, layout{machines: 4, prepare: func(m *machine) {
+				w.load(m.large, []string{"old", "new"}[w.engines%2])
+				if name == "marks" {
+					ignoringSalts(store)(m)
+				}
+			}})
+			var mu sync.Mutex
+			cachedBy := map[string]any{}
+			for range 20 {
+				var runs []string
+				s.setScript(func(r run, k int) step {
+					mu.Lock()
+					defer mu.Unlock()
+					if k == r.from+1 {
+						cached := r.body.Get(part).Str
+						weights, _ := w.weights.Load(r.engine)
+						assert.Contains(t, []any{nil, weights}, cachedBy[cached])
+						cachedBy[cached], runs = weights, append(runs, cached)
+					}
+					if r.from == 0 && k == 5 {
+						return reset
+					}
+					return emit
+				})
+				s.send(ask{}).requireWhole(t, answerTokens)
+				require.Len(t, runs, 2)
+				assert.Equal(t, runs[0], runs[1], "a moved answer has the same prompt, though its engine rounds in another way")
+			}
+			assert.Subset(t, slices.Collect(maps.Values(cachedBy)), []any{"old", "new"})
+		})
+	}
 }

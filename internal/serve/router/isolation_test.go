@@ -21,12 +21,16 @@ import (
 // ignoringSalts gives an engine a store that knows the gate's trial prompts by their text alone.
 func ignoringSalts(store *sync.Map) func(*machine) {
 	return func(m *machine) {
+		uncached, set := m.large.answers.Load().(http.HandlerFunc)
+		if !set {
+			uncached = m.large.chat
+		}
 		m.large.answers.Store(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			raw, _ := io.ReadAll(r.Body)
 			r.Body = io.NopCloser(bytes.NewReader(raw))
 			prompt := gjson.GetBytes(raw, "[prompt,input.0,messages.0.content]|0").Str
 			if _, cached := store.LoadOrStore(prompt, true); !cached || len(prompt) < 1000 {
-				m.large.chat(w, r)
+				uncached(w, r)
 				return
 			}
 			fmt.Fprint(w, "data: "+`{"choices":[{"finish_reason":"length"}],"usage":{"prompt_tokens_details":{"cached_tokens":768}}}`+"\n\ndata: [DONE]\n\n")
