@@ -30,8 +30,6 @@
 
 - A rest [loses the answers that are kept for private keys](checking-rest.md), and a release can wake a machine through its feed's ceiling. Both were shown on real processes, and need tests and fixes.
 - On a site of 10 kW, the trial prompts of a gate that restarts once made the meter's true reading of 12.5 kW look like a spike. Health was then `degraded` for minutes.
-- A gate is ready up to a second before the roster has its fingerprint, and so before answers or contexts can move to it. The tests on vLLM sleep through that, which hides it. Readiness should wait for the roster, and the sleep should then go.
-- A [cache tier](real-tiers.md) that two sets of weights share would give wrong answers. Only the manual guards against that.
 - In a fleet with no `--revision`, a site of 0.7.0 sends nothing to an upgraded peer. The changelog gives the order that avoids it.
 - A site with no prefill workers can lose an engine to [the rule for lost fetches](what-an-engine-remembers.md), if that engine has a NIXL connector, has had a raw completion of at most 5 tokens and an aborted prompt, and its gate has no record.
 - Removing one engine from a gate on a feed with no meter warns for a day of "1 machines that have left".

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strconv"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -95,11 +94,6 @@ func StartSite(t *testing.T, options SiteOptions) *Site {
 		}
 		require.NoError(t, cluster.Crashes())
 	})
-	if len(urls) > 1 {
-		// A gate is ready once it has declared its fingerprint, and the roster takes that up within a second. No API shows when.
-		// Until then its engine has another revision than the rest, and gets neither their contexts nor their answers.
-		time.Sleep(2 * time.Second)
-	}
 	site.Cluster, site.URL = cluster, cluster.Routers[0].URL
 	return site
 }

@@ -156,7 +156,10 @@ func runGate(ctx context.Context, flags gateFlags) error {
 	options.About = func() report.About { return g.About(n.About()) }
 	controllers := feed.NewGate(options, g.Declaration(), g.Report)
 	if flags.observe == "" { // an observer has no say in whether its engines get work
-		n.Ready(func() error { return cmp.Or(controllers.Listed(), g.Ready()) })
+		n.Ready(func() error {
+			engines := g.Ready() // first, since engines that are ready have declared their revisions
+			return cmp.Or(controllers.Listed(), engines)
+		})
 	}
 	g.Register(n.Mux)
 	n.Warn(g.Problems)

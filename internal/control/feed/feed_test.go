@@ -169,7 +169,24 @@ func TestChangedDeclarationKeepsItsSlots(t *testing.T) {
 	changed.Instances[1].Revision = "v2"
 	gate.Declare(changed)
 	s.eventually("the roster shows it", func() bool { return root.View().Roster.Members[0].Instances[1].Revision == "v2" })
+	seat.Revisions = changed.RevisionsHash()
 	assert.Equal(t, seat, root.View().Roster.Seat(root.View().Roster.Members[0]))
+}
+
+func TestAGateIsListedOnlyOnceTheRosterHasItsRevisions(t *testing.T) {
+	s := newSite(t)
+	root := s.hub("root")
+	gate := s.gate("a", root)
+	s.lead(root, 1)
+	s.eventually("it is seated", func() bool { return seated(gate) })
+	changed := declaration(t, "a", 2)
+	changed.Instances[1].Revision = "v2"
+	gate.Declare(changed)
+	s.eventually("it is listed while it gets plans", func() bool {
+		held := gate.View().Held
+		return gate.Listed() == nil && !held.Stale(s.clock.NowS())
+	})
+	assert.Equal(t, "v2", root.View().Roster.Members[0].Instances[1].Revision)
 }
 
 // rawPeer opens a stream and leaves the rest to the test.

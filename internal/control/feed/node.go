@@ -165,6 +165,8 @@ func (n *Node) Listed() error {
 		return fmt.Errorf("the roster lists its name at another address, %s", view.Seat.Address)
 	case view.Seat == plan.Seat{} && (!view.Held.Stale(nowS) || nowS-n.startedAtS < firstPlanS):
 		return errors.New("it is not in the roster")
+	case view.Seat.Revisions != 0 && view.Seat.Revisions != n.declared.Load().RevisionsHash() && !view.Held.Stale(nowS):
+		return errors.New("the roster does not yet have its engines' revisions") // so routers would move no answer to it
 	}
 	return nil
 }

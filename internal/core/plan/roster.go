@@ -3,6 +3,8 @@ package plan
 import (
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/model"
 )
@@ -67,6 +69,18 @@ type Seat struct {
 	FirstSlot Slot
 	// Address is where routers look for it.
 	Address string `cbor:",omitempty"`
+	// Revisions is the RevisionsHash of the gate as the roster has it. It is 0 from a controller of 0.7.0.
+	Revisions uint64 `cbor:",omitempty"`
+}
+
+// RevisionsHash sums up which weights the gate's instances serve.
+func (g *Gate) RevisionsHash() uint64 {
+	hash := xxhash.New()
+	for i := range g.Instances {
+		_, _ = hash.WriteString(g.Instances[i].Revision) // it never fails
+		_, _ = hash.WriteString("\x00")
+	}
+	return hash.Sum64()
 }
 
 // Member is a gate with its place in the roster.
@@ -141,5 +155,5 @@ func (r Roster) Leave(names ...string) Roster {
 
 // Seat returns a member's seat in this roster.
 func (r Roster) Seat(member Member) Seat {
-	return Seat{Numbering: r.Numbering, FirstSlot: member.FirstSlot, Address: member.Address}
+	return Seat{Numbering: r.Numbering, FirstSlot: member.FirstSlot, Address: member.Address, Revisions: member.RevisionsHash()}
 }
