@@ -125,7 +125,7 @@ func TestAnObserveOnlyTrial(t *testing.T) {
 
 	var paths []string
 	for _, gate := range cluster.Gates() {
-		paths = append(paths, cluster.ObservedPath(gate))
+		paths = append(paths, cluster.RequestLogPath(gate))
 	}
 	var seen trafficSums
 	require.EventuallyWithT(t, func(c *assert.CollectT) {

@@ -25,6 +25,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/serve/requestlog"
 	"github.com/ebbgate/ebbgate/internal/serve/router"
 	"github.com/ebbgate/ebbgate/internal/serve/strain"
+	"github.com/ebbgate/ebbgate/internal/serve/tracing"
 )
 
 type routerFlags struct {
@@ -45,7 +46,9 @@ func newRouter() *cobra.Command {
 With a router's join token and a pin it needs no certificate file, and it needs no disk.
 
 On SIGTERM /readyz fails at once, new requests get a 503 after --drain-notice, and
-the router exits when its answers have ended.`,
+the router exits when its answers have ended.
+
+It sends spans if OTEL_EXPORTER_OTLP_ENDPOINT is set, and heeds OpenTelemetry's other variables.`,
 		Example: "  ebbgate router --config ebbgate.yaml --name router-1 --listen 10.0.1.1:8080 --data-dir /var/lib/ebbgate",
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return runRouter(command.Context(), flags) },
@@ -122,6 +125,11 @@ func runRouter(ctx context.Context, flags routerFlags) error {
 	promauto.With(n.Metrics).NewCounterFunc(prometheus.CounterOpts{
 		Name: "ebbgate_router_request_log_dropped_total", Help: "Rows that a slow or failing disk has lost.",
 	}, droppedRows)
+	if settings.Tracer, err = tracing.FromEnvironment(ctx, releaseNumber, n.Config.Name, n.Clock, n.Log, n.Metrics); err != nil {
+		// A cluster may set these variables for all its programs, so they must not keep a router from serving.
+		n.Log.Error("the router will make no spans", "error", err)
+	}
+	defer settings.Tracer.Close(context.WithoutCancel(ctx))
 	patient, stopCounting := secondSignal()
 	defer stopCounting()
 	settings.Hurried = func() bool { return patient.Err() != nil }

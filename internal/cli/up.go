@@ -21,13 +21,14 @@ func newUp() *cobra.Command {
 	var betweenCuts, restMachines string
 	var sites sitesFlags
 	var commitmentKW, flexAheadShare float64
-	options := local.Options{Seed: 1, Fleet: scenario.Fleet{Controllers: 3}}
+	options := local.Options{Seed: 1, LogRequests: true, Fleet: scenario.Fleet{Controllers: 3}}
 	cmd := &cobra.Command{
 		Use:     "up --dir DIR",
 		GroupID: groupSimulate,
 		Short:   "Run a local cluster with simulated engines",
 		Long: `Run a whole site on this machine, a process a node, on free loopback ports, until
-SIGINT or SIGTERM. DIR/cluster.json says where it is, and DIR/logs has each node's log.
+SIGINT or SIGTERM. DIR/cluster.json says where it is, and DIR/logs has each node's log,
+and each router's request log. The nodes get this command's environment, such as OTEL_EXPORTER_OTLP_ENDPOINT.
 With --sites it runs a fleet of such sites, each in DIR/SITE, which share their keys.
 
 A killed node is not restarted. On the same DIR the cluster comes back with its

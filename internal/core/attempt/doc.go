@@ -26,7 +26,7 @@
 //	queue     when work that can wait has its turn                      if it can wait
 //	guest     whether to take a request from another site               if it is one
 //
-// Packages local and peers have what the router knows of its own site and of others.
+// Packages local and peers have what the router knows of its own site and of others. Package trail records where each request's time goes.
 //
 // # A request's way
 //

@@ -12,6 +12,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/attempt/peers"
 	"github.com/ebbgate/ebbgate/internal/core/attempt/queue"
 	"github.com/ebbgate/ebbgate/internal/core/attempt/retry"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/trail"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 )
 
@@ -68,6 +69,7 @@ type Request struct {
 	sender   forward.Sender
 	entry    peers.Entry
 	deadline deadline.Judge
+	trail    trail.Trail
 	// record is nil but for a caller's key, ticket but for work that can wait, and guest but for a request from another site.
 	record *keyed.Record
 	ticket *queue.Ticket
@@ -89,7 +91,8 @@ type Status struct {
 	Accepted, Waited, Resumed, Late bool
 	// Recoveries counts the runs that have failed under it.
 	Recoveries int
-	Search     acquire.Cost
+	// Search counts up to its first commit.
+	Search acquire.Cost
 }
 
 // Status touches only its own request.
@@ -97,6 +100,6 @@ func (r *Request) Status() Status {
 	j := &r.job
 	return Status{
 		ArrivedS: j.ArrivedS, FirstS: j.FirstS, QueuedS: j.QueuedS, Accepted: j.Accepted(), Waited: j.Waited(), Resumed: j.Resumed,
-		Late: r.deadline.Late(), Recoveries: r.history.Recoveries(), Search: r.search.Cost(),
+		Late: r.deadline.Late(), Recoveries: r.history.Recoveries(), Search: r.trail.Placing,
 	}
 }

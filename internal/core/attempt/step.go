@@ -15,10 +15,12 @@ import (
 // Step takes an event, and returns what the shell is to do: notices, and then the action that the request awaits.
 // The result is valid until the request's next step.
 //
-// Steps must not overlap with any other call on the router or its requests, except for Advanced, Delivered, PromptRead and Responded,
-// which touch only their own request. The first two return nothing, and so does any event but Responded once the request has ended.
+// Steps must not overlap with any other call on the router or its requests, except for Advanced, Delivered, Metered, ClientWaited,
+// PromptRead and Responded, which touch only their own request. The first four return nothing, and so does any event but Responded once the request has ended.
 func (r *Request) Step(nowS float64, e event.Event) (actions []action.Action) {
+	r.trail.Note(nowS, e)
 	switch e := e.(type) {
+	case event.Metered, event.ClientWaited: // they decide nothing
 	case event.Advanced:
 		r.advanced(nowS)
 	case event.Delivered:
@@ -53,6 +55,7 @@ func (r *Request) decide(nowS float64, e event.Event) []action.Action {
 	j.Close(action.CloseForward)
 
 	r.dispatch(e, sinceS)
+	r.markTrail()
 
 	r.Router.Peers.Enrol(j, &r.entry, r.phase != ended)
 	return append(r.notices(wasAccepted), j.Awaited)

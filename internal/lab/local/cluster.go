@@ -59,8 +59,10 @@ type Options struct {
 	StreamIntervalMs float64
 	// Witness makes the engines and the meter write records for the scorer.
 	Witness bool
-	// Observe has the gates only observe, into ObservedPath.
+	// Observe has the gates only observe, into RequestLogPath.
 	Observe bool
+	// LogRequests gives each router a request log there.
+	LogRequests bool
 	// Enrol has gates and routers enrol with join tokens. A cluster's directory keeps this setting.
 	Enrol bool
 	// Profile gives each node a port for Go's profiler; its log says which.

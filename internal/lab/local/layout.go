@@ -257,6 +257,9 @@ func (l *layout) addController(index int) {
 func (l *layout) addRouter(index int) {
 	p := l.siteNode(pki.Router, index, l.options.Fleet.Routers)
 	p.flag("data-dir", l.DataDir(p))
+	if l.options.LogRequests {
+		p.flag("request-log", l.RequestLogPath(p))
+	}
 	if address := l.peerPort(p); address != "" {
 		p.flag("peer-advertise", address)
 	}
@@ -336,7 +339,7 @@ func (l *layout) addMachine(index int, instances [larkspur.PoolCount][]int) {
 	}
 	gate.flag("advertise", link)
 	if l.options.Observe {
-		gate.flag("observe", l.ObservedPath(gate))
+		gate.flag("observe", l.RequestLogPath(gate))
 	}
 	l.site.Gates[gate.Name] = config.Gate{Machine: entry}
 	l.Machines = append(l.Machines, Machine{Gate: gate, Sim: sim})
@@ -350,8 +353,10 @@ func (c *Cluster) DataDir(p *Process) string {
 // RecordPath is where a simulator or the meter writes its records, with Options.Witness.
 func (c *Cluster) RecordPath(p *Process) string { return filepath.Join(c.Dir, "logs", p.Name+".jsonl") }
 
-// ObservedPath is a gate's request log, with Options.Observe.
-func (c *Cluster) ObservedPath(p *Process) string { return filepath.Join(c.Dir, "logs", p.Name+".csv") }
+// RequestLogPath is a router's request log with Options.LogRequests, or a gate's with Options.Observe.
+func (c *Cluster) RequestLogPath(p *Process) string {
+	return filepath.Join(c.Dir, "logs", p.Name+".csv")
+}
 
 // SkewPath is the file that says how wrong a node's wall clock is, with Options.Skewable.
 func (c *Cluster) SkewPath(p *Process) string { return filepath.Join(c.Dir, "logs", p.Name+".skew") }

@@ -4,6 +4,7 @@ package requestlog
 
 import (
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/base/textfile"
@@ -72,6 +73,33 @@ type Row struct {
 	MayRunIn, RanAt string
 	// MayWaitS is its API key's or its class's setting, and QueuedS how long it did wait at this router.
 	MayWaitS, QueuedS float64
+	// Late is set if a token missed its target. Instance had its last run, and Moves lists the runs that it left.
+	Late     bool
+	Instance string
+	Moves    []Move
+	// EarlierS passed before its arrival, and counts toward its targets. The others are parts of DurationS.
+	EarlierS, KeysS, SearchS, MovingS, ClientWaitS, LongestGapS float64
+	// These are the most that the gates of its runs have reported, and the sum of those runs' energy above idle.
+	EngineSlowdown float32
+	EngineRequests int
+	EnergyJ        float32
+	// TraceID is set if it was traced.
+	TraceID string
+}
+
+// Move is a run that a request left, AfterS from its arrival.
+type Move struct {
+	AfterS          float64
+	Cause, Instance string
+}
+
+// MovesText gives each move as in "2.104 engine_slow gate-3/large-0", with semicolons between.
+func (r *Row) MovesText() string {
+	var moves []string
+	for _, move := range r.Moves {
+		moves = append(moves, seconds(move.AfterS)+" "+move.Cause+" "+move.Instance)
+	}
+	return strings.Join(moves, "; ")
 }
 
 // Header names the columns. New ones go at the end, so that rows can follow an earlier release's in one file.
@@ -81,10 +109,11 @@ var Header = []string{
 	"first_token_s", "duration_s", "outcome", "reason", "recoveries",
 	"effort", "tools", "tool_call_tokens", "prompt_bytes", "engine_prompt_tokens", "system_prompt",
 	"choices", "prompts", "never_downgrade", "may_run_in", "ran_at", "may_wait_s", "queued_s",
+	"late", "instance", "moves", "earlier_s", "keys_s", "search_s", "moving_s", "client_wait_s", "longest_gap_s",
+	"engine_slowdown", "engine_requests", "energy_j", "trace_id",
 }
 
 func (r *Row) cells() []string {
-	seconds := func(s float64) string { return strconv.FormatFloat(s, 'f', 3, 64) }
 	return []string{
 		Format, r.Time.UTC().Format("2006-01-02T15:04:05.000Z"), seconds(r.AtS),
 		textfile.Cell(r.RequestID), textfile.Cell(r.KeyName), r.Class,
@@ -96,7 +125,22 @@ func (r *Row) cells() []string {
 		unlessZero(r.EnginePromptTokens, strconv.Itoa), unlessZero(r.SystemPrompt, hash),
 		strconv.Itoa(max(r.Choices, 1)), strconv.Itoa(max(r.Prompts, 1)), flag(r.NeverDowngrade), r.MayRunIn, r.RanAt,
 		unlessZero(r.MayWaitS, seconds), unlessZero(r.QueuedS, seconds),
+		flag(r.Late), textfile.Cell(r.Instance), r.MovesText(), noticeable(r.EarlierS), noticeable(r.KeysS), noticeable(r.SearchS),
+		noticeable(r.MovingS), noticeable(r.ClientWaitS), noticeable(r.LongestGapS),
+		unlessZero(r.EngineSlowdown, hundredths), unlessZero(r.EngineRequests, strconv.Itoa), unlessZero(r.EnergyJ, hundredths), r.TraceID,
 	}
+}
+
+func seconds(s float64) string { return strconv.FormatFloat(s, 'f', 3, 64) }
+
+func hundredths(value float32) string { return strconv.FormatFloat(float64(value), 'f', 2, 32) }
+
+// noticeable leaves out a time that would be written as 0.
+func noticeable(s float64) string {
+	if s < 0.0005 {
+		return ""
+	}
+	return seconds(s)
 }
 
 func flag(set bool) string {

@@ -28,6 +28,7 @@ type ask struct {
 	class, key     string
 	whole, repeat  bool
 	extra          map[string]any
+	header         http.Header
 	// after is the reply that this request resumes. withoutText leaves its content out.
 	after       *reply
 	withoutText bool
@@ -55,6 +56,7 @@ func (s *site) request(a ask) *http.Request {
 	}
 	maps.Copy(fields, a.extra)
 	header := http.Header{"Authorization": {"Bearer " + s.secrets[a.tenant]}}
+	maps.Copy(header, a.header)
 	if a.key != "" {
 		header.Set(chat.HeaderIdempotencyKey, a.key)
 	}

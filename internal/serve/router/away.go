@@ -109,7 +109,7 @@ func (c *call) forwardMessage(a *action.Forward) gatelink.Forward {
 	message.Traits.Key, message.Tenant, message.Chain = c.apiKey.Alias(), admit.Tenant{Rank: c.Tenant.Rank}, nil
 	message.Commit.EventIDs = c.Keyed()
 	if message.Join != nil {
-		message.Commit = gatelink.Commit{RequestID: c.id, Mark: message.Commit.Mark}
+		message.Commit = gatelink.Commit{RequestID: c.id, Trace: message.Commit.Trace, Mark: message.Commit.Mark}
 	}
 	return message
 }

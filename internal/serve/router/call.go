@@ -19,6 +19,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
+	"github.com/ebbgate/ebbgate/internal/serve/tracing"
 )
 
 // errCancelled ends a call whose client has gone, or whose router has stopped.
@@ -37,9 +38,10 @@ type call struct {
 	// to gets the answer. client is the same, or nil for a request from another site.
 	to     recipient
 	client *client
-	// from is the client's host, and trace the headers with which the engine joins its trace.
+	// from is the client's host, and trace the headers that name its trace. spans is nil unless the router has a Tracer.
 	from  string
 	trace map[string]string
+	spans *tracing.Request
 	// eventIDs is set for a request from another site that has an idempotency key there.
 	eventIDs bool
 

@@ -39,8 +39,8 @@ type client struct {
 	out writer
 	// translated is reused for each piece of a stream.
 	translated []byte
-	// arrived and accepted are in real time, for the Server-Timing header.
-	arrived, accepted time.Time
+	// began is when its headers came. arrived and accepted are for the Server-Timing header. All are in real time.
+	began, arrived, accepted time.Time
 	// started is whether the status has been sent, and ended whether nothing more may be.
 	started, ended bool
 }
@@ -48,6 +48,7 @@ type client struct {
 func newClient(w http.ResponseWriter, r *http.Request) *client {
 	return &client{
 		w: w, request: r, peer: peerOf(r), handshakeWait: node.HandshakeWait(r), translator: dialect.For(r.URL.Path), out: newWriter(w, r),
+		began: time.Now(),
 	}
 }
 

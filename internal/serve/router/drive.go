@@ -35,6 +35,7 @@ func (c *call) advance() {
 func (c *call) step(e event.Event) {
 	var actions []action.Action
 	c.rt.decide(func(nowS float64) { actions = c.Step(nowS, e) })
+	c.spans.Follow(c.Trail())
 	c.take(actions)
 }
 

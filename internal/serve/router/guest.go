@@ -20,6 +20,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
+	"github.com/ebbgate/ebbgate/internal/serve/requestlog"
 )
 
 // guestBodyTimeout, in real time, frees the memory of a Forward whose rest never comes.
@@ -103,7 +104,7 @@ func (g *guest) read(f *gatelink.Forward) wire.Verdict {
 	}
 	g.charge.fixedBytes += receivedCopies * f.TextBytes
 	if f.Join != nil {
-		g.id, g.mark, g.request = requestID(commit.RequestID), []byte(commit.Mark), new(chat.Request)
+		g.id, g.trace, g.mark, g.request = requestID(commit.RequestID), onlyTrace(commit.Trace), []byte(commit.Mark), new(chat.Request)
 		return wire.Verdict{}
 	}
 	if !g.restoreText(f) {
@@ -168,7 +169,9 @@ func (g *guest) serve(f *gatelink.Forward) {
 	class := g.rt.classes.Load().Named(f.Class)
 	g.to, g.releasePlace = g, func() {} // the first router holds the place under the key's cap
 	g.Router, g.sendVerdict = g.rt.core, g.tell
+	g.spans = g.rt.Tracer.Begin("serve a peer", time.Now(), g.trace)
 	g.drive(event.GuestArrived{From: g.site, Class: class, Forward: &f.Forward})
+	g.endSpans()
 	defer g.responded()
 	if g.admitted && g.end.Outcome != wire.Cancelled {
 		if g.end.Outcome != wire.Completed {
@@ -181,6 +184,20 @@ func (g *guest) serve(f *gatelink.Forward) {
 			}
 		}
 	}
+}
+
+// endSpans describes a guest by the little that this site knows of it. Its first router has the rest.
+func (g *guest) endSpans() {
+	row := requestlog.Row{RequestID: g.id, KeyName: g.apiKey.Name, OutputTokens: g.tokens, Model: g.model.Name, Outcome: requestlog.Failed}
+	switch {
+	case g.end.Outcome == wire.Completed:
+		row.Outcome = requestlog.Completed
+	case g.end.Outcome == wire.Cancelled:
+		row.Outcome = requestlog.Cancelled
+	case !g.admitted:
+		row.Outcome, row.Reason = requestlog.Refused, g.end.Refusal.String()
+	}
+	g.spans.End(&row)
 }
 
 func (g *guest) tell(verdict wire.Verdict) {

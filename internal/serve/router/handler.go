@@ -69,6 +69,7 @@ func (rt *Router) serveChat(w http.ResponseWriter, r *http.Request) {
 	client.cancel = cancel
 	defer context.AfterFunc(rt.life, cancel)()
 
+	c.spans = rt.Tracer.Begin(r.Pattern, client.began, c.trace)
 	err = c.serve()
 	if err == errCancelled && rt.life.Err() != nil {
 		err = chat.Interrupted(wire.StoppedMessage).Because(wire.RouterStopped)

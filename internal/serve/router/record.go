@@ -5,10 +5,14 @@ import (
 	"encoding/binary"
 	"net/http"
 
+	"github.com/ebbgate/ebbgate/internal/core/attempt/trail"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/requestlog"
 )
+
+// A lost machine moves hundreds of answers at once, so the node's own log tells of only a few.
+const troubleLinesPerS, troubleLinesAtOnce = 1, 10
 
 func (c *call) outcome(err *chat.Error) (outcome requestlog.Outcome, reason string) {
 	switch {
@@ -29,9 +33,9 @@ func (rt *Router) commandInForce(nowS float64) string {
 	return rt.feed.View().Held.CommandID(nowS)
 }
 
-// record counts and logs a request that has ended.
-func (c *call) record(err *chat.Error) {
-	rt, status := c.rt, c.Status()
+// row describes a request that has ended.
+func (c *call) row(err *chat.Error) requestlog.Row {
+	rt, status, way := c.rt, c.Status(), c.Trail()
 	durationS := rt.Clock.NowS() - status.ArrivedS
 	row := requestlog.Row{
 		Time: rt.Clock.UTC().Add(-rt.Clock.Real(durationS)), AtS: status.ArrivedS, RequestID: c.id,
@@ -42,6 +46,15 @@ func (c *call) record(err *chat.Error) {
 		PromptBytes: c.request.PromptBytes, EnginePromptTokens: c.enginePromptTokens,
 		Choices: c.Choices, Prompts: c.Prompts, NeverDowngrade: c.NeverDowngrade, MayRunIn: string(c.MayRunIn), RanAt: c.ranAt,
 		MayWaitS: c.MayWaitS, QueuedS: status.QueuedS,
+		Late: status.Late, Instance: way.Served.String(), EarlierS: c.WaitedS + c.UnreadS, KeysS: way.SpentS(trail.Keys),
+		SearchS: way.SpentS(trail.Search) + way.SpentS(trail.Join), MovingS: way.SpentS(trail.Move), ClientWaitS: way.ClientWaitS,
+		LongestGapS: way.LongestGapS, TraceID: c.spans.TraceID(),
+		EngineSlowdown: way.Usage.Slowdown, EngineRequests: int(way.Usage.Running), EnergyJ: way.Usage.Joules,
+	}
+	for _, leg := range way.Legs() {
+		if leg.Kind == trail.Move {
+			row.Moves = append(row.Moves, requestlog.Move{AfterS: leg.FromS - status.ArrivedS, Cause: string(leg.Cause), Instance: leg.Place.String()})
+		}
 	}
 	if c.request.Tools && c.request.Stream {
 		row.ToolCallTokens = max(c.tokens-c.textTokens, 0)
@@ -52,6 +65,17 @@ func (c *call) record(err *chat.Error) {
 	row.Outcome, row.Reason = c.outcome(err)
 	if status.FirstS > 0 {
 		row.FirstTokenS = status.FirstS - status.ArrivedS
+	}
+	return row
+}
+
+// record counts and logs a request that has ended.
+func (c *call) record(err *chat.Error) {
+	rt, status, row := c.rt, c.Status(), c.row(err)
+	c.spans.End(&row)
+	if (row.Late || len(row.Moves) > 0) && rt.troubleLines.Allow() {
+		rt.Log.Info("an answer was late or moved", "request_id", c.id, "late", row.Late, "instance", row.Instance, "moves", row.MovesText(),
+			"engine_slowdown", row.EngineSlowdown)
 	}
 	if row.Outcome == requestlog.Failed {
 		// err's message may be an engine's, and quote the prompt.
@@ -69,7 +93,7 @@ func (c *call) record(err *chat.Error) {
 		rt.metrics.firstTokenS.WithLabelValues(c.Class.Name).Observe(row.FirstTokenS - status.QueuedS)
 	}
 	if status.Waited {
-		rt.metrics.waitS.Observe(cmp.Or(status.QueuedS, durationS))
+		rt.metrics.waitS.Observe(cmp.Or(status.QueuedS, row.DurationS))
 	}
 	if rt.Finished != nil {
 		rt.Finished(row)

@@ -79,7 +79,7 @@ func (c *call) beginRelay(a *action.Relay) {
 
 func (c *call) commit(silences int) *gatelink.Commit {
 	return &gatelink.Commit{
-		RequestID: c.id, Endpoint: c.request.Endpoint, Trace: c.trace, Body: c.request.Body, Mark: string(c.mark), Text: c.text,
+		RequestID: c.id, Endpoint: c.request.Endpoint, Trace: c.spans.Pass(c.trace), Body: c.request.Body, Mark: string(c.mark), Text: c.text,
 		StreamUnsafe: c.apiKey.StreamUnsafe, Silences: silences, Summary: c.request.Summary, EventIDs: c.eventIDs, Namespace: c.charge.namespace,
 	}
 }
@@ -145,7 +145,10 @@ func (d *delivery) Take(events *gatelink.Events) bool {
 	if d.client != nil && len(events.Bytes) > 0 {
 		d.client.nameRevision(d.model.Revision)
 	}
+	beganS := d.rt.Clock.NowS()
 	passed := d.to.pass(events)
+	nowS := d.rt.Clock.NowS()
+	d.Step(nowS, event.ClientWaited{ForS: nowS - beganS}) // it needs no lock
 	d.delivered = passed && events.Final
 	return passed
 }

@@ -36,6 +36,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 	"github.com/ebbgate/ebbgate/internal/serve/requestlog"
 	"github.com/ebbgate/ebbgate/internal/serve/strain"
+	"github.com/ebbgate/ebbgate/internal/serve/tracing"
 )
 
 const (
@@ -71,6 +72,8 @@ type Options struct {
 	PeerAddress string
 	// Finished, if set, gets a row for each chat request that had a valid key and body. It must not block.
 	Finished func(requestlog.Row)
+	// Tracer is nil if the router makes no spans.
+	Tracer *tracing.Tracer
 
 	Clock   clock.Clock
 	Strain  *strain.Monitor
@@ -108,7 +111,8 @@ type Router struct {
 	scopes  scopes
 	rosters rosters
 	// earlyLooks bounds what waiting requests ask of the key table.
-	earlyLooks *rate.Limiter
+	earlyLooks   *rate.Limiter
+	troubleLines *rate.Limiter
 
 	// life ends when a stopping router gives up on its answers.
 	life     context.Context
@@ -158,6 +162,7 @@ func New(options Options) *Router {
 		rt.Log.Warn("gave up a link that fell silent: its answers continue elsewhere", "gate", gate.Name, "address", gate.HostPort)
 	}
 	rt.earlyLooks = rate.NewLimiter(earlyLooksPerS, earlyLooksPerS*peerLookS)
+	rt.troubleLines = rate.NewLimiter(troubleLinesPerS, troubleLinesAtOnce)
 	rt.links.Closed = func() { rt.decide(rt.core.LinkClosed) }
 	rt.links.Beckoned, rt.links.Noticed = rt.collect, rt.noticed
 	rt.SetClasses(options.Classes)

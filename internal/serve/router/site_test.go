@@ -37,6 +37,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/serve/requestlog"
 	"github.com/ebbgate/ebbgate/internal/serve/router"
 	"github.com/ebbgate/ebbgate/internal/serve/strain/straintest"
+	"github.com/ebbgate/ebbgate/internal/serve/tracing"
 	"github.com/ebbgate/ebbgate/profiles"
 )
 
@@ -67,6 +68,8 @@ type layout struct {
 	// mayRunIn is the first API key's. join, if set, makes each router one of a fleet's.
 	mayRunIn fleet.Residency
 	join     func(*site, *router.Options)
+	// tracer, if set, is every router's.
+	tracer *tracing.Tracer
 }
 
 // site is real routers and gates, with scripted engines and no controller.
@@ -90,6 +93,7 @@ type site struct {
 	memoryBytes, gateBytes int
 	log                    *slog.Logger
 	join                   func(*site, *router.Options)
+	tracer                 *tracing.Tracer
 
 	script atomic.Value
 	// runs counts the answers that engines began, and errors the requests that they gave a status.
@@ -147,7 +151,7 @@ func buildSite(t testing.TB, l layout) *site {
 	s := &site{t: t, clock: clock.New(cmp.Or(l.clockScale, slowClock)), pki: pkitest.New(t), network: netfault.New(1, 0)}
 	s.memoryBytes, s.gateBytes = l.memoryBytes, l.gateBytes
 	s.ctx, s.client = sockettest.Context(t), &http.Client{Transport: sockettest.NewTransport(t)}
-	s.log, s.join, s.table = l.log, l.join, s.newTable()
+	s.log, s.join, s.tracer, s.table = l.log, l.join, l.tracer, s.newTable()
 	s.setScript(func(run, int) step { return emit })
 	s.writeProfile(l)
 	for i := range s.secrets {
@@ -298,7 +302,7 @@ func (s *site) addRouter(name string, roster *plan.Roster) {
 		Identity: s.pki.Identity(pki.Router, name), Dialer: sockettest.DialerFrom(s.t, s.network.Join(name).AsSlice()),
 		Classes: fleet.DefaultClasses(), Keys: keys, MemoryBytes: s.memoryBytes,
 		DrainS: 60, Finished: func(row requestlog.Row) { f.rows <- row }, Clock: s.clock, Strain: f.lag.Monitor,
-		Table: f.table, Log: cmp.Or(s.log, n.Log), Metrics: n.Metrics,
+		Table: f.table, Log: cmp.Or(s.log, n.Log), Metrics: n.Metrics, Tracer: s.tracer,
 	}
 	if s.join != nil {
 		s.join(s, &options)

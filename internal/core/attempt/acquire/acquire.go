@@ -73,11 +73,11 @@ type Worker struct {
 	Place    place.Candidate
 }
 
-// Cost is what finding room has cost a request at this router, up to its first commit.
+// Cost is what finding room has cost a request at this router.
 type Cost struct {
 	// Rounds counts the times that proposals left together, and Proposals the gates asked. Declines of those said no.
 	Rounds, Proposals, Declines int
-	// Woke is set if the commit went to an instance that the plan had closed, and that had no other work.
+	// Woke is set if the last Grant was of an instance that the plan had closed, and that had no other work.
 	Woke bool
 }
 
@@ -117,8 +117,8 @@ type Search struct {
 	redialed  reach.Gate
 	lossy     lossyGates
 	directory directory
-	// cost is final once committed is set.
 	cost      Cost
+	// committed is set from the request's first commit.
 	committed bool
 
 	// These begin open and sending, so that a request which asks one gate allocates neither.
@@ -147,14 +147,8 @@ func (s *Search) Commit() {
 	s.notePlace()
 }
 
-// Cost touches only its own request.
+// Cost sums all of the request's searches.
 func (s *Search) Cost() Cost { return s.cost }
-
-func (s *Search) count(add func(*Cost)) {
-	if !s.committed {
-		add(&s.cost)
-	}
-}
 
 // Release gives up whatever the search holds or has asked for.
 func (s *Search) Release() {

@@ -116,7 +116,7 @@ func (s *Search) Replied(id action.ProposalID, reply *wire.Reply) Result {
 	}
 	if reply.Refusal != fleet.Admitted {
 		s.pass.round.declined = true
-		s.count(func(c *Cost) { c.Declines++ })
+		s.cost.Declines++
 	}
 	return s.settle()
 }
@@ -162,7 +162,7 @@ func (s *Search) Unanswered(id action.ProposalID, found reach.Symptom) Result {
 	if a := &s.open[at]; found == reach.LinkBroken && s.redialed != a.gate() { // a new connection shows whether the gate has failed
 		s.redialed, s.closing = a.gate(), append(s.closing, a.id)
 		s.send(a)
-		s.count(func(c *Cost) { c.Proposals++ })
+		s.cost.Proposals++
 		return s.awaitReplies(a.dueS)
 	}
 	s.giveUp(at, found)

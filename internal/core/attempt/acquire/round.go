@@ -124,7 +124,7 @@ func (s *Search) nextRound() Result {
 	}
 	if next.width > 0 {
 		s.pass.round = next
-		s.count(func(c *Cost) { c.Rounds, c.Proposals = c.Rounds+1, c.Proposals+next.width })
+		s.cost.Rounds, s.cost.Proposals = s.cost.Rounds+1, s.cost.Proposals+next.width
 		return s.awaitReplies(s.open[len(s.open)-1].dueS)
 	}
 	if len(s.open) == 0 {

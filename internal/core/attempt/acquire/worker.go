@@ -33,7 +33,7 @@ func (s *Search) keep(a *ask) {
 		return
 	}
 	s.phase, s.candidate, s.grant = granted, a.candidate, Grant{Run: given, Proposal: a.id, Place: &s.candidate}
-	s.count(func(c *Cost) { c.Woke = a.room.wakes })
+	s.cost.Woke = a.room.wakes
 	if a.room.handoverS > 0 {
 		s.phase, s.decoder = seekingWorker, &decoder{a.candidate, a.room.handoverS}
 	}

@@ -49,6 +49,10 @@ func Copy(e Event) Event {
 		return e
 	case Delivered:
 		return e
+	case Metered:
+		return e
+	case ClientWaited:
+		return e
 	case ReachedHold:
 		return e
 	case Finished:

@@ -170,6 +170,16 @@ type (
 		// Held is set if the engine may have kept tokens back, which are then due with the last.
 		Held bool
 	}
+	// Metered has what the run's gate says beside a piece or a failure. The relay goes on.
+	Metered struct {
+		tag
+		Usage wire.Usage
+	}
+	// ClientWaited says that a piece took ForS to send, as when the client reads slowly. The relay goes on.
+	ClientWaited struct {
+		tag
+		ForS float64
+	}
 	// ReachedHold says that the next piece is one that the relay must hold back.
 	ReachedHold struct {
 		tag
