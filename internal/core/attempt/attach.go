@@ -1,8 +1,6 @@
 package attempt
 
 import (
-	"slices"
-
 	"github.com/ebbgate/ebbgate/internal/core/attempt/action"
 	"github.com/ebbgate/ebbgate/internal/core/attempt/job"
 	"github.com/ebbgate/ebbgate/internal/core/attempt/join"
@@ -18,25 +16,22 @@ import (
 // resume finds the run of a private key by its handle. With no gate to ask, as at another site, the answer goes on from the client's text.
 func (r *Request) resume() {
 	j := &r.job
-	if gates := j.Site.Gates.Find(j.Progress.Handle); len(gates) > 0 {
-		j.Source = wire.Pointer{Gate: gates[0], Run: j.Progress.Handle.Run()}
-		r.attach(joining, false)
-	} else if end, due := j.HandBack(); due && !j.Site.HadGates() {
+	if r.holders = j.Site.Holders(j.Progress.Handle, j.Key); r.resumeAtNextHolder() {
+		return
+	}
+	if end, due := j.HandBack(); due && !j.Site.HadGates() {
 		r.end(end)
 	} else {
 		r.missed(wire.Void)
 	}
 }
 
-// resumeAtNamesake asks the next gate whose name has the handle's hash, and reports whether there is one.
-func (r *Request) resumeAtNamesake() bool {
-	j := &r.job
-	gates := j.Site.Gates.Find(j.Progress.Handle)
-	at := slices.Index(gates, j.Source.Gate)
-	if at < 0 || at == len(gates)-1 || j.Source.Run != j.Progress.Handle.Run() {
+// resumeAtNextHolder asks the next gate that may have the handle's run, and reports whether there is one.
+func (r *Request) resumeAtNextHolder() bool {
+	if len(r.holders) == 0 {
 		return false
 	}
-	j.Source.Gate = gates[at+1]
+	r.job.Source, r.holders = wire.Pointer{Gate: r.holders[0], Run: r.job.Progress.Handle.Run()}, r.holders[1:]
 	r.attach(joining, false)
 	return true
 }
@@ -166,7 +161,7 @@ func (r *Request) missed(fate wire.Fate) {
 		} else {
 			r.end(r.guest.GiveUpJoin())
 		}
-	case fate.Absent() && r.resumeAtNamesake():
+	case fate.Absent() && r.resumeAtNextHolder():
 	case r.record.Active():
 		r.afterRecord(r.record.Missed(fate))
 	default:

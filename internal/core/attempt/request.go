@@ -14,6 +14,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/attempt/retry"
 	"github.com/ebbgate/ebbgate/internal/core/attempt/trail"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/reach"
 )
 
 // phase says which part has set the awaited action, and so what the event that answers it means.
@@ -61,6 +62,8 @@ type Request struct {
 	hasPlace bool
 	// renewing is set while the shell renews the key's record.
 	renewing bool
+	// holders have yet to be asked for the run of a private key's handle.
+	holders []reach.Gate
 
 	job      job.Job
 	search   acquire.Search

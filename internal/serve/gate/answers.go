@@ -178,13 +178,14 @@ func (k *keptRuns) insert(r *run) {
 }
 
 // close refuses other gates' answers, and returns the whole ones of callers' keys. Any of a key's runs may be the one in its record.
-func (a *answers) close() (finished []finishedRun) {
+// It adds those of private keys for a gate that rests, since only then do routers look for them elsewhere.
+func (a *answers) close(rests bool) (finished []finishedRun) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.closed = true
 	for _, own := range a.kept {
 		for _, r := range own.runs {
-			if own.promised {
+			if own.promised || rests && r.failure == nil && r.answer != nil && !r.key.OfPeersCallers() {
 				finished = append(finished, finishedRun{r.kept, r})
 			}
 		}

@@ -65,7 +65,7 @@ func TestAnAnswerThatComesBackCountsItsCopies(t *testing.T) {
 	kept, key := answersWithOverflow(0), gatelink.NewKey("tenant", "k")
 	for _, copies := range []uint8{1, 3} {
 		assert.True(t, kept.takeOver(&run{id: 1, key: key}, copies, 1))
-		assert.Equal(t, copies, kept.close()[0].copies)
+		assert.Equal(t, copies, kept.close(false)[0].copies)
 		kept.reopen()
 	}
 }
@@ -79,7 +79,7 @@ func TestEveryWholeRunOfACallersKeyIsPassedOn(t *testing.T) {
 	}
 	assert.True(t, kept.takeOver(&run{id: 4, key: key}, 1, wire.KeepS))
 	var passed []wire.RunID
-	for _, finished := range kept.close() {
+	for _, finished := range kept.close(false) {
 		passed = append(passed, finished.run.id)
 	}
 	assert.ElementsMatch(t, []wire.RunID{1, 4}, passed)
@@ -120,7 +120,7 @@ func TestACallersAnswerDoesNotAgeWhileItsRecordDoesNot(t *testing.T) {
 	kept.expire(outageS + wire.KeepS - 1)
 	assert.NotNil(t, kept.find(callers.id, callers.key))
 	assert.Nil(t, kept.find(private.id, private.key))
-	assert.InDelta(t, wire.KeepS-10, kept.leftS(10+outageS, &kept.close()[0]), 0.001)
+	assert.InDelta(t, wire.KeepS-10, kept.leftS(10+outageS, &kept.close(false)[0]), 0.001)
 	kept.expire(outageS + wire.KeepS + 1)
 	assert.Zero(t, kept.bytes())
 }

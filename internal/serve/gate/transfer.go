@@ -124,7 +124,7 @@ func (g *Gate) handOver(ctx context.Context, routers func() []io.Writer) {
 func (g *Gate) newTransfers() *transfers {
 	nowS := g.Clock.NowS()
 	e := &transfers{passedS: nowS, hopedS: nowS}
-	for _, finished := range g.answers.close() {
+	for _, finished := range g.answers.close(g.resting.shut()) {
 		e.waiting = append(e.waiting, transfer{finishedRun: finished})
 	}
 	slices.SortStableFunc(e.waiting, func(a, b transfer) int { return a.bytes - b.bytes })

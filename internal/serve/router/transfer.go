@@ -75,7 +75,7 @@ func (rt *Router) passOn(kept *gatelink.KeptAnswer, from reach.Gate) bool {
 			continue
 		}
 		stream.Close()
-		if !kept.Key.Shared() { // its record is at a peer, whose Join asks the backup gates
+		if !kept.Key.Shared() { // it has no record here, and a repeat asks the backup gates
 			return true
 		}
 		relocate := keytable.Op{

@@ -15,7 +15,10 @@ import (
 // BeginJoin returns the run to ask for first. found is false if its gate has left.
 func (g *Guest) BeginJoin() (run wire.Pointer, found bool) {
 	site := g.job.Site
-	holders := site.Gates.Find(cmp.Or(g.join.Handle, wire.NewHandle(g.join.Gate, g.run)))
+	holders := site.Holders(g.join.Handle, g.job.Key)
+	if g.join.Handle == (wire.Handle{}) {
+		holders = site.Gates.Find(wire.NewHandle(g.join.Gate, g.run))
+	}
 	run.Run = g.run
 	if found = len(holders) > 0; found {
 		run.Gate, holders = holders[0], holders[1:]

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
 
 // Pings is Reach's Tick.
@@ -39,6 +40,16 @@ func (g Gates) without(left func(reach.Gate) bool) Gates {
 		}
 	}
 	return kept
+}
+
+// Holders returns the gates that may have the run of a private key's handle, in the order in which to ask them.
+// A gate that rests has passed its finished answers on, or is about to. It comes last, since it may be off and say nothing.
+func (s *Site) Holders(handle wire.Handle, key wire.Key) []reach.Gate {
+	gates := s.Gates.Find(handle)
+	if at := slices.IndexFunc(gates, func(gate reach.Gate) bool { return s.rests(s.held.MadeAtS, gate) }); at >= 0 {
+		return append(s.Backups(key, gates[at]), gates...)
+	}
+	return gates
 }
 
 // rests is for a gate of the roster.
