@@ -28,7 +28,6 @@
 
 ## Left by the work on 0.8.0, with no test
 
-- A rest [loses the answers that are kept for private keys](checking-rest.md), and a release can wake a machine through its feed's ceiling. Both were shown on real processes, and need tests and fixes.
 - On a site of 10 kW, the trial prompts of a gate that restarts once made the meter's true reading of 12.5 kW look like a spike. Health was then `degraded` for minutes.
 - In a fleet with no `--revision`, a site of 0.7.0 sends nothing to an upgraded peer. The changelog gives the order that avoids it.
 - A site with no prefill workers can lose an engine to [the rule for lost fetches](what-an-engine-remembers.md), if that engine has a NIXL connector, has had a raw completion of at most 5 tokens and an aborted prompt, and its gate has no record.

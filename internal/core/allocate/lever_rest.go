@@ -33,23 +33,33 @@ func restLever() *lever {
 }
 
 // RestLackKW is how much more the site's ceiling and its commands in force need than all the quicker levers give, once the machines
-// that are stopping have stopped. It is negative if they leave room, and infinitely so if there are none.
-func (a *Allocator) RestLackKW() float64 {
-	// The fall must be in place soon after it can be. Running answers and cooling give more later, and milder levers then ease.
-	// It may begin after shutdownS, and must not run ahead of a command's ramp.
-	const aheadS, shutdownS = forecast.RestS, 60
-	limits := a.siteLimits()
+// that are stopping have stopped. It is negative if they leave room, and infinitely so if there are none. commandsKW is for the commands alone.
+func (a *Allocator) RestLackKW() (kw, commandsKW float64) {
+	commandsKW = math.Inf(-1)
 	for _, order := range a.order.All() {
 		if a.f.NowS < order.EndS {
-			limits = append(limits, a.commandLimit(order))
+			commandsKW = max(commandsKW, a.restLackKW(a.commandLimit(order)))
 		}
 	}
-	if len(limits) == 0 {
-		return math.Inf(-1)
+	kw = commandsKW
+	for _, limit := range a.siteLimits() {
+		kw = max(kw, a.restLackKW(limit))
+	}
+	return kw, commandsKW
+}
+
+func (a *Allocator) restLackKW(limit Limit) float64 {
+	// A fall may begin after shutdownS, and must not run ahead of a command's ramp.
+	const shutdownS = 60
+	// A ceiling is met as soon as it can be. A cut should not end too deep either, so it counts on the cooling that follows within cutS.
+	const cutS = 240
+	aheadS := forecast.RestS
+	if limit.cut != nil && !limit.cut.ceiling {
+		aheadS = cutS
 	}
 	noise := a.steering(commandTier).Noise
 	noise.KW = max(noise.KW, a.steering(standingTier).Noise.KW)
-	aimKW := lowestAimKW(limits, a.f.NowS+shutdownS, noise)
+	aimKW := limit.aimKW(a.f.NowS+shutdownS, noise)
 	if lackKW := a.Deepest().At(aheadS).Above(forecast.MomentDeviations) - aimKW; lackKW > 0 {
 		return lackKW
 	}

@@ -108,15 +108,17 @@ func (e *estimator) observeFeeds(nowS, elapsedS float64) {
 		draw := f.draw(nowS)
 		draw.Guessed, f.workKW = guessed, (draw.RecentW-draw.IdleW)/1000
 		f.power.Advance(nowS, elapsedS, draw, nil, false)
-		estimate := forecast.Feed{UnsteeredKW: f.power.KWIf(-steeredW[id] / 1000), MarginKW: f.power.MarginKW()}
-		if f.power.Status().Estimated {
-			estimate.MarginKW += unmeteredError * f.power.PowerKW()
-		}
+		estimate := forecast.Feed{UnsteeredKW: f.power.KWIf(-steeredW[id] / 1000), MarginKW: f.marginKW() + e.steward.MakeWayKW(id)}
 		estimate.IdleKW = f.status().IdleKW
 		estimate.OpenW, estimate.SideShare = f.survey()
 		e.latest.Feeds[id] = estimate
 	}
 	e.describeSides()
+}
+
+// marginKW is how much more the feed may draw than its estimate.
+func (f *feed) marginKW() float64 {
+	return f.power.MarginKW() + boolShare(f.power.Status().Estimated)*unmeteredError*f.power.PowerKW()
 }
 
 // survey returns what having all of the feed's instances open would add to its idle power, and the share of them that are in side groups.

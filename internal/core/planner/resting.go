@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -159,13 +160,14 @@ func (p *Planner) stepRests(nowS, elapsedS float64) {
 	e, mode := &p.latest, p.steward.Settings().Mode
 	site := rest.Site{
 		Machines: p.restMachines(nowS), Keep: make([]rest.Keep, len(p.pools)),
-		Lasting: mode == rest.Always || p.allocator.LimitKW > 0, LackKW: math.Inf(-1),
+		Lasting: mode == rest.Always || p.allocator.LimitKW > 0, LackKW: math.Inf(-1), CommandsLackKW: math.Inf(-1), Feeds: p.restFeeds(nowS),
 		SurgeKW: surgeShare*p.power.PowerKW() + p.unspreadKW(), RiseKWPerS: p.allocator.RampUpKWPerS / 2,
 	}
 	// A leader that is cut off, or has yet to learn the traffic, rests no more machines, and wakes none for want of knowing.
 	informed := e.Learned && e.Obeyed && e.UnheardS == 0 && e.WatchedS >= forecast.DeadlineS
 	if mode.Rests() {
-		site.LackKW = p.allocator.RestLackKW()/p.restGain() + p.closingKW
+		kw, commandsKW := p.allocator.RestLackKW()
+		site.LackKW, site.CommandsLackKW = kw/p.restGain()+p.closingKW, commandsKW/p.restGain()+p.closingKW
 	}
 	if !informed && !math.IsInf(site.LackKW, -1) || site.LackKW > 0 && p.shedding(nowS) {
 		site.LackKW = 0
@@ -183,6 +185,22 @@ func (p *Planner) stepRests(nowS, elapsedS float64) {
 	}
 	p.steward.Step(site)
 	p.describeRests(&site)
+}
+
+// restFeeds counts a feed's ceiling from a wake's time before it starts, since a machine that boots cannot be stopped.
+func (p *Planner) restFeeds(nowS float64) []rest.Feed {
+	feeds := make([]rest.Feed, len(p.feeds))
+	for id, f := range p.feeds {
+		limitKW, status := cmp.Or(f.LimitKW, math.Inf(1)), f.status()
+		for _, order := range p.feedOrders {
+			if order.Feed == f.Name && order.StartS < nowS+p.steward.Settings().SlowWakeS() && nowS < order.EndS {
+				limitKW = min(limitKW, order.LimitKW)
+			}
+		}
+		limitKW -= f.marginKW()
+		feeds[id] = rest.Feed{RoomKW: limitKW - status.PowerKW, IdleRoomKW: limitKW - status.IdleKW, SavedKW: f.power.RestedKW()}
+	}
+	return feeds
 }
 
 // unspreadKW is how much more a site that spreads its work would draw for it with every machine awake.
@@ -245,6 +263,9 @@ func (p *Planner) restMachines(nowS float64) []*rest.Machine {
 		for _, i := range m.instances {
 			profile, count := &i.Hardware.Profile, float64(i.Hardware.Profile.Accelerators)
 			one.Rack, one.Empty = i.Rack, one.Empty && i.Running() == 0
+			if len(p.feeds) > 0 {
+				one.Feeds = p.latest.FeedsOf[i.Slot]
+			}
 			one.SavesKW += max(idleShare*(profile.IdleW+i.pool.hostW*count)-offW*count, 0) / 1000
 			one.BootKW += bootW * count / 1000
 			if i.mayServe() {

@@ -15,7 +15,7 @@
 //	Orders    what that record asks of the operator's hook, which answers with Readings (hook.go)
 //	Latch     the gate's side: it takes no work from when it is asked to clear (latch.go)
 //	Reserve   how many of a pool's instances stay awake (reserve.go)
-//	Steward   the leader's side, which chooses machines and proposes each Change (steward.go, round.go)
+//	Steward   the leader's side, which chooses machines and proposes each Change (steward.go, round.go, wake.go, feeds.go)
 //
 // # What must hold
 //

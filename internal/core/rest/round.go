@@ -6,19 +6,13 @@ import (
 	"math"
 	"slices"
 	"time"
-
-	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
 const (
-	// Only returnShare of the wakes are counted on, so a few more machines wake than are needed.
-	returnShare = 0.9
-	// wakeShare of a site's machines may begin to wake in a minute, which bounds inrush and the load on its image servers.
-	wakeShare = 0.2
 	// Machines are ordered off in stages of at most stageShare of them, stageS apart, so that a meter shows each fall before the next.
 	stageShare, stageS = 0.25, 15.0
-	// Under a limit, machines wake once there has been room for them for spareS, with spareShare of their saving to spare.
-	spareS, spareShare = 60.0, 0.25
+	// A machine that is clearing turns back once the limits have room for turnBackMachines like it.
+	turnBackMachines = 4
 )
 
 // round is one Step.
@@ -139,7 +133,7 @@ func (r *round) nextClearing(m *Machine, rest Rest) State {
 	cleared := m.Heard && m.Empty && m.Cleared >= rest.ID && m.Cleared <= r.ledger.Record.Revision
 	overdue := !cleared && r.sinceS(rest.Since) > clearingS
 	switch {
-	case overdue || m.Needed || !r.mayRest() || r.lacks(m, least, 0) || r.LackKW < -m.SavesKW/spareShare && r.lacks(m, wanted, 0):
+	case overdue || m.Needed || !r.mayRest() || r.lacks(m, least, 0) || r.LackKW < -turnBackMachines*m.SavesKW && r.lacks(m, wanted, 0):
 		if overdue {
 			r.shunned[m.Name] = r.nowS + shunS
 		}
@@ -152,72 +146,6 @@ func (r *round) nextClearing(m *Machine, rest Rest) State {
 	default:
 		return Clearing
 	}
-}
-
-// wake orders on the machines that the reserve needs, and then those that the limits have room for.
-func (r *round) wake() {
-	elapsedS, most := r.nowS-r.pacedS, wakeShare*float64(len(r.Machines))/60
-	r.wakes, r.pacedS = min(r.wakes+most*elapsedS, max(2*most, 1)), r.nowS
-	r.riseKW = min(r.riseKW+r.RiseKWPerS*elapsedS, 0)
-
-	// One that is off wakes a minute sooner than one that is still shutting down.
-	off := slices.DeleteFunc(slices.Concat(r.in[Off], r.in[Stopping]), func(m *Machine) bool { return r.to[m.Name] == Waking })
-	savedKW, bootKW := 0.0, 0.0
-	for _, m := range off {
-		savedKW += m.SavesKW
-	}
-	for _, m := range r.in[Waking] {
-		bootKW += m.BootKW
-	}
-	roomKW := min(r.roomKW(savedKW), r.roomAheadKW())
-	order := func(m *Machine) {
-		r.to[m.Name] = Waking
-		add(r.coming, m, returnShare)
-		riseKW := m.SavesKW + m.BootKW
-		r.wakes, roomKW, savedKW, bootKW = r.wakes-1, roomKW-riseKW, savedKW-m.SavesKW, bootKW+m.BootKW
-		if r.RiseKWPerS > 0 {
-			r.riseKW -= riseKW
-		}
-	}
-	for _, m := range off {
-		if r.wakes >= 1 && r.lacks(m, least, 1) {
-			order(m)
-		}
-	}
-	for _, m := range off {
-		// A machine draws more while it boots than when it is idle, so the last few stay off until the others are back.
-		surges := bootKW > 0 && bootKW+m.BootKW > savedKW-m.SavesKW+r.SurgeKW
-		if r.to[m.Name] != Waking && r.wakes >= 1 && r.riseKW == 0 && roomKW >= m.SavesKW+m.BootKW && !surges && r.lacks(m, wanted, 1) {
-			order(m)
-		}
-	}
-}
-
-// roomKW is how much power may go to machines that the reserve does not need.
-func (r *round) roomKW(savedKW float64) float64 {
-	if math.IsInf(r.LackKW, -1) {
-		return math.Inf(1)
-	}
-	kw := -r.LackKW - spareShare*savedKW
-	if !r.spare || kw <= 0 {
-		r.spare, r.spareFromS = kw > 0, r.nowS
-	}
-	if r.nowS-r.spareFromS < spareS && kw < savedKW { // room for all of them is no noise
-		return 0
-	}
-	return kw
-}
-
-// roomAheadKW is the least room under the ceilings that would start before a machine could wake and rest again. One that is
-// waking draws more than an idle one, and cannot be stopped.
-func (r *round) roomAheadKW() float64 {
-	kw := math.Inf(1)
-	for _, ceiling := range r.ledger.Ceilings {
-		if ceiling.InS < stuckShare*r.settings.WakeS+plan.NoticeS && r.settings.Mode.Rests() {
-			kw = min(kw, ceiling.RoomKW)
-		}
-	}
-	return kw
 }
 
 // close chooses anew which machines are to be emptied, and proposes the rests of those that are empty.
@@ -302,16 +230,34 @@ func (r *round) renewal() time.Time {
 	if !slices.ContainsFunc(r.in[Off], staysOff) && !slices.ContainsFunc(r.in[Stopping], staysOff) && !slices.ContainsFunc(r.in[Clearing], begins) {
 		return time.Time{}
 	}
-	leftS, heldS, leastS := -r.sinceS(r.ledger.Record.WakeAt), -r.sinceS(r.ledger.HeldUntil), lastRenewS
+	heldUntil := r.heldUntil()
+	leftS, heldS, leastS := -r.sinceS(r.ledger.Record.WakeAt), -r.sinceS(heldUntil), lastRenewS
 	if r.Lasting {
 		leastS = renewS
 	}
 	switch {
 	case heldS > leastS && math.Abs(leftS-heldS) > driftS:
-		return r.ledger.HeldUntil
+		return heldUntil
 	case heldS <= leastS && (leftS <= leastS && r.Known || leftS > leaseS+driftS): // a leader that cannot see the traffic lets rests lapse
 		return r.after(leaseS)
 	default:
 		return time.Time{}
+	}
+}
+
+// heldUntil is the end of the commands in force, or zero if they have room for every machine that is out. A leader that cannot tell
+// which never puts off the time to wake.
+func (r *round) heldUntil() time.Time {
+	lackKW := r.CommandsLackKW
+	for _, m := range slices.Concat(r.in[Clearing], r.in[Stopping], r.in[Off]) {
+		lackKW += m.SavesKW
+	}
+	switch wakeAt := r.ledger.Record.WakeAt; {
+	case !r.Known && wakeAt.Before(r.ledger.HeldUntil):
+		return wakeAt
+	case r.Known && lackKW <= 0:
+		return time.Time{}
+	default:
+		return r.ledger.HeldUntil
 	}
 }

@@ -47,3 +47,6 @@ func (s Settings) WithDefaults() Settings {
 	s.OffWPerAccelerator = cmp.Or(s.OffWPerAccelerator, DefaultOffWPerAccelerator)
 	return s
 }
+
+// SlowWakeS is the time after which a wake is no longer counted on.
+func (s Settings) SlowWakeS() float64 { return 1.35 * s.WakeS }

@@ -94,6 +94,7 @@ func (s *Steward) Status(machines []*Machine) *Status {
 	status.warn(stuck, "have not come back from a rest, so check their consoles, or retire them")
 	status.warn(failed, "could not be switched or read by the power hook")
 	status.warn(unread, "were ordered off, and have not been read to be off")
+	status.warn(s.heldOff, "stay off, since the ceiling of a feed has no room for their idle power")
 	status.warn(shunned, "did not clear or did not stay off, and are not rested for now")
 	return status
 }

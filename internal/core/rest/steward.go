@@ -15,8 +15,6 @@ const (
 	// A machine serves again no sooner than offLapsedS after it was ordered off, or unseenLapsedS if it was never seen to be off.
 	// By then even a slow hook has acted, so nothing rests on what the hook says.
 	offLapsedS, unseenLapsedS = 300.0, 600.0
-	// A wake that takes stuckShare of the usual time is no longer counted on.
-	stuckShare = 1.35
 	// Outside a command a rest lasts for leaseS, and is renewed with renewS left. One that is to outlast its command is renewed only
 	// lastRenewS before that ends, so that the machines wake on time if the controllers fail before then.
 	leaseS, renewS, lastRenewS = 240.0, 180.0, 15.0
@@ -29,6 +27,8 @@ const WorthS = 120.0
 type Machine struct {
 	Name string
 	Rack uint16
+	// Feeds are its places in the Site's.
+	Feeds []int
 	// Instances counts, by pool, those that can serve or, if it has been ordered off, that could when it is back.
 	Instances []int
 	// SavesKW is how much less than idle it draws when off, and BootKW how much more while it wakes.
@@ -37,7 +37,7 @@ type Machine struct {
 	Heard, Up, Empty bool
 	// Cleared is that of its gate's last report.
 	Cleared uint64
-	// Needed is set if it may not rest, whatever the reserve.
+	// Needed is set if it may not rest, whatever the reserve. One that is off then wakes as soon as the limits have room.
 	Needed bool
 	// Backlog ranks how long it would take to empty. It is 0 if that is a few seconds.
 	Backlog float64
@@ -66,7 +66,9 @@ type Site struct {
 	Keep  []Keep
 	Known bool
 	// LackKW is how much more the limits need from rest, beyond the rests that are recorded. If negative, that much may wake.
-	LackKW float64
+	// CommandsLackKW is the same for the commands alone.
+	LackKW, CommandsLackKW float64
+	Feeds                  []Feed
 	// Lasting is set if rests are wanted with no command too.
 	Lasting bool
 	// SurgeKW is how far wakes may take the site over its power with every machine on. RiseKWPerS, unless 0, bounds their pace.
@@ -87,9 +89,11 @@ type Steward struct {
 	closing, shunned map[string]float64
 	// wakes is how many machines may begin to wake now, and riseKW how much they may add. Both were last topped up at pacedS.
 	wakes, riseKW, pacedS float64
-	// spareFromS is since when the limits have left room to wake machines, if spare is set.
-	spare      bool
-	spareFromS float64
+	// spareKW is the room that the limits have lately left throughout.
+	spareKW float64
+	// feeds are as the last Step left them, and heldOff names the machines for which they had no room even with no work.
+	feeds   []feedRoom
+	heldOff []string
 
 	change *Change
 	// could are the machines that could rest, besides those that are closing.
@@ -154,7 +158,7 @@ func (s *Steward) State(name string, up bool) State {
 	case rest.State.orderedOff() && !s.ledger.Now.Before(s.ledger.Record.WakeAt):
 		rest.State, rest.Since = Waking, s.ledger.Record.WakeAt
 	}
-	if rest.State == Waking && s.sinceS(rest.Since) > stuckShare*s.settings.WakeS && !up {
+	if rest.State == Waking && s.sinceS(rest.Since) > s.settings.SlowWakeS() && !up {
 		return Stuck
 	}
 	return rest.State

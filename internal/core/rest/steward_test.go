@@ -10,7 +10,6 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/rest"
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 // rig is a leader whose ledger, gates and hook answer at once. Its 100 machines have one instance each, and are in racks of ten.
@@ -120,17 +119,65 @@ func TestAMachineThatDoesNotClearOrStopIsPassedOver(t *testing.T) {
 	assert.Contains(t, r.Status(r.Machines).Problems[0], "m0, m10")
 }
 
-func TestAMachineThatIsCordonedWhileOffWakesOrIsNamed(t *testing.T) {
+func TestAMachineThatIsCordonedWhileOffWakesWithTheOthers(t *testing.T) {
 	r := newRig()
 	r.run(100)
 	require.Equal(t, rest.Off, r.State("m0", false))
 	r.Machines[0].Needed, r.Machines[0].Instances = true, []int{0} // as the planner gives a cordoned machine
 	r.LackKW, r.SurgeKW = math.Inf(-1), 1000
 	r.run(600)
-	require.LessOrEqual(t, r.count(rest.Off), 1)
-	knownbug.Expect(t, "RS2", func(t knownbug.T) {
-		assert.True(t, r.State("m0", false) != rest.Off || len(r.Status(r.Machines).Problems) > 0)
-	})
+	assert.Zero(t, r.count(rest.Off))
+}
+
+func TestOnlyACommandThatNeedsRestsGivesThemItsEndAsTheirTimeToWake(t *testing.T) {
+	r := newRig()
+	r.run(100)
+	require.Equal(t, at(20_000), r.record.WakeAt)
+	r.CommandsLackKW = -500 // the site's standing ceiling keeps them off, and the command that is left has room for all
+	r.run(5)
+	require.Equal(t, 60, r.count(rest.Off))
+	assert.WithinRange(t, r.record.WakeAt, at(105), at(400))
+
+	r.Known, r.CommandsLackKW = false, 0
+	r.run(5)
+	assert.WithinRange(t, r.record.WakeAt, at(105), at(400), "a new leader cannot tell yet")
+}
+
+func TestAMachineWakesOnlyWithinItsFeedsCeilingUnlessTheReserveHasNoOther(t *testing.T) {
+	r := newRig()
+	r.run(100)
+	require.Equal(t, rest.Off, r.State("m0", false))
+	r.Machines[0].Feeds, r.Feeds = []int{0}, []rest.Feed{{RoomKW: 1, IdleRoomKW: 2, SavedKW: 3}}
+	r.keep(50)
+	r.run(60)
+	r.LackKW, r.SurgeKW = math.Inf(-1), 1000
+	r.run(300)
+	assert.Equal(t, 1, r.count(rest.Off))
+	assert.Contains(t, r.Status(r.Machines).Problems[0], "ceiling of a feed has no room for their idle power: m0")
+
+	r.Feeds[0].IdleRoomKW = 4
+	r.run(5)
+	assert.Equal(t, rest.Off, r.State("m0", false))
+	assert.InDelta(t, 3.4, r.MakeWayKW(0), 1e-9, "the feed's work is to move first")
+
+	r.keep(100)
+	r.run(5)
+	assert.Equal(t, rest.Waking, r.State("m0", false))
+}
+
+func TestRoomUnderALimitWakesMachinesOnlyAsFarAsItLasts(t *testing.T) {
+	r := newRig()
+	r.run(100)
+	for range 20 {
+		r.LackKW = -30
+		r.run(20)
+		r.LackKW = -2
+		r.run(5)
+	}
+	assert.Zero(t, r.count(rest.Waking))
+	r.LackKW = -10
+	r.run(200)
+	assert.Equal(t, 1, r.count(rest.Waking))
 }
 
 func TestAFewMoreWakeThanAreNeededAndOthersWhenThoseAreStuck(t *testing.T) {

@@ -12,7 +12,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/score"
 	"github.com/ebbgate/ebbgate/internal/lab/virtual"
@@ -173,7 +172,26 @@ func TestASavingSiteRestsNoMoreMachinesThanItsCutNeeds(t *testing.T) {
 	report := play(t, s)
 	askedKW := report.Commands[0].CutKW
 	assert.Greater(t, leastCutKW(report, 390, 490), 0.97*askedKW)
-	knownbug.Expect(t, "RS1", func(t knownbug.T) { assert.Less(t, leastCutKW(report, 430, 490), 1.05*askedKW) })
+	assert.Less(t, leastCutKW(report, 430, 490), 1.05*askedKW)
+}
+
+func TestAReleaseWakesMachinesOnlyWithinTheirFeedsCeilings(t *testing.T) {
+	t.Parallel()
+	report := playRest(t, func(s *scenario.Scenario) {
+		s.DurationS = 1500
+		s.Feeds = []scenario.Feed{
+			{Name: "under-idle", Machines: scenario.MachineRange{End: 10}, Meter: true},
+			{Name: "busy", Machines: scenario.MachineRange{First: 10, End: 20}, Meter: true},
+		}
+		s.Events = append(s.Events,
+			scenario.Event{AtS: 400, Curtail: &scenario.Command{Feed: "under-idle", LimitKW: 28, ForS: 1090}},
+			scenario.Event{AtS: 400, Curtail: &scenario.Command{Feed: "busy", LimitKW: 44, ForS: 1090}})
+	})
+	require.Len(t, report.Ceilings, 2)
+	for _, ceiling := range report.Ceilings {
+		assert.True(t, ceiling.Held, "%+v", ceiling)
+	}
+	assert.Greater(t, report.Rests.Woken, report.Rests.SwitchedOff/2, "the busy feed's work has made way for its machines")
 }
 
 func TestASiteThatAlwaysRestsFollowsItsTraffic(t *testing.T) {
