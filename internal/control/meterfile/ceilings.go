@@ -34,6 +34,9 @@ func ReadCeilings(raw io.Reader, options Options) (ceilings []Ceiling, readAs st
 	if err != nil {
 		return nil, "", err
 	}
+	if err = cmp.Or(t.doubtHeadings(options), t.doubtRows(times, options)); err != nil {
+		return nil, "", err
+	}
 	if ceilings, err = t.ceilings(times, options); err != nil {
 		return nil, "", err
 	}

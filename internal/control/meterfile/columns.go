@@ -17,7 +17,7 @@ func words(list string) *regexp.Regexp {
 var (
 	camelHump    = regexp.MustCompile(`(\p{Ll}{2})(\p{Lu})`)
 	startWord    = words(`start|starting|begin|beginning|from`)
-	endWord      = words(`end|ending|to|until|he`)
+	endWord      = words(`end|ending|stop|finish|to|until|till|he`)
 	dateWord     = words(`date|day`)
 	timeWord     = words(`time|timestamp|datetime|interval|period|hour|hr|he`)
 	utcWord      = words(`utc`)
@@ -122,9 +122,13 @@ func (t *table) chooseTimes(options Options) (err error) {
 	// Of a UTC and a local column, --zone means the local, unless it is the zone that the other names.
 	times = prefer(times, func(column int) bool { return sameFixedZone(t.zoneIn(column), options.Zone) })
 	t.stamp = first(prefer(times, func(column int) bool { return (t.zoneIn(column) == "") == (options.Zone != "") }))
-	t.end = -1
+	t.end, t.endDate = -1, -1
 	if !t.stampsEnd {
-		t.end = first(prefer(keep(ends, t.holdsTimes), func(column int) bool { return t.zoneIn(column) == t.zoneIn(t.stamp) }))
+		inSameZone := func(column int) bool { return t.zoneIn(column) == t.zoneIn(t.stamp) }
+		t.end = first(prefer(keep(ends, t.holdsTimes), inSameZone))
+		if t.strict { // a reading's end only checks its length, but a ceiling may last for days
+			t.endDate = first(prefer(keep(ends, t.holdsDates), inSameZone))
+		}
 	}
 	t.clock = first(keep(plain, t.holdsTimes))
 	dates := prefer(slices.Concat(chosen, plain), func(column int) bool { return slices.Contains(chosen, column) && t.holdsDates(column) })

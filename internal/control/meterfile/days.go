@@ -130,7 +130,7 @@ func (t *table) unfoldDays(reader *csv.Reader, options Options) (*table, error) 
 	// Only a zone is kept of the date's heading, and only a unit of a slot's.
 	value := strings.TrimSpace("each interval's reading " + unitIn(t.headings[slots[0]]))
 	headings := []string{"date", t.headings[t.stamp], value, "unit", "time zone"}
-	long := &table{headings: headings, delimiter: t.delimiter, stamp: 1, end: -1, value: 2, unit: 3}
+	long := &table{headings: headings, delimiter: t.delimiter, strict: t.strict, stamp: 1, end: -1, endDate: -1, value: 2, unit: 3}
 	for _, r := range t.rows {
 		for i, column := range slots {
 			cells := []string{r.cell(t.stamp), clockText(starts[i]), r.cell(column), r.cell(unit), r.cell(zone)}

@@ -62,6 +62,12 @@ func (t *table) endText(r row) string {
 	if half := rangeEnd.FindStringSubmatch(r.cell(t.stamp)); half != nil {
 		return half[2]
 	}
+	if t.end < 0 {
+		return r.cell(t.endDate)
+	}
+	if date := timetext.DatePart(r.cell(t.endDate)); date != "" && clockLabel.MatchString(r.cell(t.end)) {
+		return date + " " + r.cell(t.end)
+	}
 	return r.cell(t.end)
 }
 

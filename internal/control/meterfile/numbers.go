@@ -67,6 +67,8 @@ func (t *table) unitOf(r row, options Options) (string, error) {
 	heading := t.headings[t.value]
 	stated, given := cmp.Or(unitIn(r.cell(t.value)), unitIn(r.cell(t.unit)), unitIn(heading)), unitIn(options.Unit)
 	switch {
+	case stated == "" && given == "" && t.strict:
+		return "", fmt.Errorf("%q does not say its unit: give --unit kW or --unit MW", heading)
 	case stated == "" && given == "":
 		return "", fmt.Errorf("%q does not say its unit: give --unit kW or --unit kWh", heading)
 	case stated != "" && given != "" && stated != given:

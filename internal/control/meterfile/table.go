@@ -20,8 +20,8 @@ type table struct {
 	headings  []string
 	rows      []row
 	delimiter rune
-	// date goes before stamp where a time takes two columns. end is set only beside a start.
-	date, stamp, end, value, unit int
+	// date goes before stamp where a time takes two columns. end is set only beside a start, and endDate goes before it.
+	date, stamp, end, endDate, value, unit int
 	// clock is a column of times that says neither start nor end.
 	clock int
 	// numberedByEnd is set if the file numbers its hours from 1.
