@@ -173,3 +173,14 @@ func TestALeverCanKeepInstancesBusy(t *testing.T) {
 	require.Less(t, r.ladder.fewest(nil).Busy[large], 90)
 	assert.Equal(t, 90, r.ladder.fewest(Uses{"wider": 1}).Busy[large])
 }
+
+func TestAFineLeverGivesUpItsMarginOnlyWhilePowerMeetsTheAim(t *testing.T) {
+	use := func(biasW float64) float64 {
+		r := newRig(shedding("fine", 1, 0.6, Traits{fine: true}))
+		limit := under("a", r.levelFor(Uses{"fine": 0.6}), anyLever)
+		r.steering(testTier).Arrived, r.f.Errors.BiasW[large] = true, biasW
+		return r.meet(testTier, []Limit{limit}, r.ready).uses["fine"]
+	}
+	assert.InDelta(t, 0.6, use(0), 0.02, "closed instances are still busy")
+	assert.Less(t, use(-1e5), 0.5, "the pool draws less than was forecast")
+}

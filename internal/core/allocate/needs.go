@@ -103,6 +103,8 @@ func (a *Allocator) cutNeeds(c *cut, may leverSet, holds func(option) bool) (use
 }
 
 // refine lowers the fine lever in uses to what its smaller margin allows, if the limits need no harsher lever.
+// An option looks half a minute ahead, when cooling has followed further and every closed instance has emptied. That moment
+// never comes, so the tightest packing must also meet the aim now.
 func (a *Allocator) refine(uses, needed Uses, limits []Limit, aimKW float64) Uses {
 	d := &a.ladder
 	fine := d.pulled(uses, isFine)
@@ -110,7 +112,11 @@ func (a *Allocator) refine(uses, needed Uses, limits []Limit, aimKW float64) Use
 		return uses
 	}
 	return d.leastFine(fine, 0, uses, func(o option) bool {
-		return o.holds(aimKW, fineDeviations) && !slices.ContainsFunc(limits, func(l Limit) bool { return l.fits != nil && !l.fits(d.fewest(o.uses)) })
+		if !o.holds(aimKW, fineDeviations) {
+			return false
+		}
+		fewest := d.fewest(o.uses)
+		return a.f.Power(fewest, forecast.Soon).Mean <= aimKW && !slices.ContainsFunc(limits, func(l Limit) bool { return l.fits != nil && !l.fits(fewest) })
 	})
 }
 

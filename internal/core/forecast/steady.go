@@ -18,7 +18,7 @@ func (p *Pool) needsWithBursts(load Load, moves Moves, tokenS float64) Room {
 	return needed
 }
 
-// burstRoomS is that room, in engine time a second.
+// burstRoomS is that room, in engine time a second. Contexts that are read apart stall no open instance.
 func (p *Pool) burstRoomS(load Load, moves Moves) float64 {
-	return load.StallS(&p.Typical) + p.Typical.PrefillS(burstDeviations*math.Sqrt(p.prefillVariance(moves)))
+	return max(load.StallS(&p.Typical)-p.readApart(), 0) + p.Typical.PrefillS(burstDeviations*math.Sqrt(p.prefillVariance(moves)))
 }

@@ -200,8 +200,8 @@ func playSlowSearch(t *testing.T, name string, seed uint64) {
 	assert.Zero(t, report.Requests.Refused)
 	assert.Less(t, report.Searches.During.RoundTrips, 1.3)
 	cut := &report.Commands[0]
-	assert.Greater(t, cut.MeanKW, 0.96*cut.CutKW, "0.7.0 held 93% of it")
-	knownbug.Expect(t, "FS14", func(t knownbug.T) { assert.True(t, cut.Firm, "the offer is too high, with or without the faults") })
+	assert.True(t, cut.Firm, report.Summary())
+	assert.Greater(t, cut.CutKW, 1450.0/2, "the offer")
 }
 
 // slowRecoveries counts the answers that moved to another engine, and waited longer for it than a fault allows.

@@ -1,0 +1,26 @@
+package forecast
+
+// Prices keep long contexts off a pool's packed lanes. In the deepest cut the few other open instances are full, so those contexts
+// keep instances awake beyond the allocation. See journal/contexts-beside-lanes.md.
+
+// closedHomeShare of the instances that run a tied turn are closed, or have been opened in place of one that is still draining.
+// It is fitted to drills, in which it was from 0.2 to 0.35.
+const closedHomeShare = 0.25
+
+// readApart is how many long contexts a pool with lanes is reading at a time, each on an instance that it has woken.
+func (p *Pool) readApart() float64 {
+	if !p.HasContexts || p.Priced {
+		return 0
+	}
+	return p.LongContexts
+}
+
+// straysW is the power of those instances at a horizon, when draining of the closed ones have yet to empty.
+// A pool that gives up its lanes has few, which tiedWakesW counts.
+func (p *Pool) straysW(a Allocation, draining, horizonS float64) float64 {
+	if !a.Deepest || !p.HasContexts || p.Priced {
+		return 0
+	}
+	tied := float64(a.Awake(p)) * p.Tied.share(p.heldTokensAfter(a.Moves, float64(a.Busy[p.ID]), horizonS))
+	return min(p.readApart()+closedHomeShare*tied, max(float64(a.Idle(p))-draining, 0)) * p.WakeW()
+}
