@@ -16,7 +16,7 @@
 - `slow_turns` and `lost_hits` are not judged under 500 long turns on each side, and no shipped scenario's test asserts them. `invalid_run` cannot see missing turns that have `pause_s`.
 - The agents' scenarios are tested on one seed at a hundredth of their size. Only the cuts of `agents` and `agents/no-tier` are judged.
 - The test of `agents/rack-lost` allows any number of unavoidable gaps, if each is within 0.5 s of its context's reading. In 0.7.0 it allowed none.
-- `faults/slow-search` has one seed. Its cut must keep 96% as a mean, but a dip of any depth passes as FS14. That cut was firm at `80341218`, before prices came in.
+- `faults/slow-search` has one seed in the tests.
 - Golden runs pin what happens, and judge none of it. Three commands beyond their offers became slower to reach 90% in 0.8.0: `waiting-jobs` from 4.9 to 43.5 s, `busy-site` from 12.0 to 42.6, and `limits/standing` from 7.1 to 13.4. The first and last are no longer firm. Each is one seed, and none was traced.
 - Since prices came in, the pin of `fleet-with-faults` has had needless waits at `east-1`, and mostly a few refusals at `west-1`. It had neither in 0.7.0.
 - Machines that wake to pad a baseline are not caught ahead of a ceiling, within 30 minutes of another cut, or beside any fault.

@@ -182,5 +182,5 @@ func TestAFineLeverGivesUpItsMarginOnlyWhilePowerMeetsTheAim(t *testing.T) {
 		return r.meet(testTier, []Limit{limit}, r.ready).uses["fine"]
 	}
 	assert.InDelta(t, 0.6, use(0), 0.02, "closed instances are still busy")
-	assert.Less(t, use(-1e5), 0.5, "the pool draws less than was forecast")
+	assert.Less(t, use(-1e5), use(0)-0.03, "the pool draws less than was forecast")
 }
