@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ebbgate/ebbgate/internal/base/node"
+	"github.com/ebbgate/ebbgate/internal/base/release"
 	"github.com/ebbgate/ebbgate/internal/control/enrol"
 	"github.com/ebbgate/ebbgate/internal/control/feed"
 	"github.com/ebbgate/ebbgate/internal/control/keygroup"
@@ -125,7 +126,7 @@ func runRouter(ctx context.Context, flags routerFlags) error {
 	promauto.With(n.Metrics).NewCounterFunc(prometheus.CounterOpts{
 		Name: "ebbgate_router_request_log_dropped_total", Help: "Rows that a slow or failing disk has lost.",
 	}, droppedRows)
-	if settings.Tracer, err = tracing.FromEnvironment(ctx, releaseNumber, n.Config.Name, n.Clock, n.Log, n.Metrics); err != nil {
+	if settings.Tracer, err = tracing.FromEnvironment(ctx, release.Number, n.Config.Name, n.Clock, n.Log, n.Metrics); err != nil {
 		// A cluster may set these variables for all its programs, so they must not keep a router from serving.
 		n.Log.Error("the router will make no spans", "error", err)
 	}

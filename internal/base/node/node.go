@@ -138,8 +138,7 @@ func NewStandalone(flags Flags, clockScale float64) (*Node, error) {
 	}, func() float64 { return float64(contain.Count()) })
 	// The page is small, and compressing it would in time keep 1 MB for every core.
 	n.Mux.Handle("GET /metrics", promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{DisableCompression: true}))
-	n.Mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
-	n.Mux.HandleFunc("GET /readyz", n.serveReady)
+	n.serveHealth()
 	return n, nil
 }
 
@@ -164,27 +163,4 @@ func newDialer(sourceAddress string) (*net.Dialer, error) {
 		dialer.LocalAddr = &net.TCPAddr{IP: ip}
 	}
 	return dialer, nil
-}
-
-// Ready adds a condition to /readyz, which answers 503 with the first error.
-func (n *Node) Ready(check func() error) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.readyChecks = append(n.readyChecks, check)
-}
-
-func (n *Node) serveReady(w http.ResponseWriter, r *http.Request) {
-	n.mu.Lock()
-	checks := n.readyChecks
-	n.mu.Unlock()
-	if n.Advise != nil {
-		n.Advise(w.Header(), r)
-	}
-	for _, check := range checks {
-		if err := check(); err != nil {
-			http.Error(w, err.Error(), http.StatusServiceUnavailable)
-			return
-		}
-	}
-	fmt.Fprintln(w, "ready")
 }
