@@ -53,3 +53,28 @@ func TestThePreviewOfADeeperCutNeverShowsPowerRising(t *testing.T) {
 	b.fillForm("20kW", time.Time{})
 	b.sees("#preview", `Site power\s+can fall no further than about 50.5 kW`)
 }
+
+func TestTheDaysHistoryOutlastsItsLeaderAndAReload(t *testing.T) {
+	if _, found := launcher.LookPath(); !found {
+		t.Skip("needs Chromium or Chrome")
+	}
+	cluster := startCluster(t)
+	leader, followers := settledLeader(t, cluster)
+	b := openTab(t, cluster, followers[0].URL+"/#token="+cluster.OperatorToken)
+	// The ceiling is in the history only if the first leader's part of it is.
+	showsCeiling := func() {
+		b.sees("#power-note", "baseline")
+		b.find("#window").MustSelect("24 h")
+		for _, path := range []string{"#chart .limit", "#chart .range", "#offer-chart .offer"} {
+			b.find(".summed " + path + `[d^="M"]`)
+		}
+	}
+	operate(t, cluster, "curtail", "1kW", "--limit", "--for", "1h", "--id", "brief", "--release", "0s", "--no-wait")
+	showsCeiling()
+	operate(t, cluster, "release", "brief")
+	b.sees("#state", "Normal")
+	leader.Kill()
+	b.sees("#nodes", "Dead: "+leader.Name)
+	b.MustReload()
+	showsCeiling()
+}

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ebbgate/ebbgate/internal/control/api"
+	"github.com/ebbgate/ebbgate/internal/core/planner"
 )
 
 func newMachines() *cobra.Command {
@@ -45,12 +46,20 @@ func printMachines(w io.Writer, list api.Machines) {
 	}
 	_ = table.Flush()
 	for _, m := range list.Machines {
+		if m.Slow != nil {
+			printSlow(w, *m.Slow)
+		}
 		if m.Rest != nil && m.Rest.Problem != "" {
 			printFact(w, "Power hook", "%s: %s", m.Name, m.Rest.Problem)
 		}
 	}
 	printNames(w, "Absent", "", list.Absent)
 	printNames(w, "Retired", "", list.Retired)
+}
+
+func printSlow(w io.Writer, m planner.SlowMachine) {
+	printFact(w, "Slow", "%s: the steps of %d of its %d engines take up to %.1f times as long as is usual in the pool %s",
+		m.Name, m.Slow, m.Instances, m.Ratio, m.Pool)
 }
 
 func newRetire() *cobra.Command {

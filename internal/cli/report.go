@@ -28,6 +28,7 @@ func newReport() *cobra.Command {
 		Use:   "report [ID]",
 		Short: "Prove from the meter what a command delivered",
 		Long: "Prove from the meter what a command delivered. Without ID, report on the last one that started.\n" +
+			"As text it ends with the command's timeline: where its time went, and whose answers held it back.\n" +
 			"For an area's call it adds up what each site's own meter shows, and exits with 5 if a site gives no record.",
 		Example: "  ebbgate report evening-peak --out reports\n  ebbgate report evening-peak --format csv --interval 15m --align\n" +
 			"  ebbgate report evening-peak --meter-file utility.csv --zone America/Chicago --baseline 6.8MW",
@@ -60,6 +61,9 @@ func newReport() *cobra.Command {
 		}
 		if format == "text" {
 			timeline, _ := client.Timeline(cmd.Context(), id) // The report is whole without it.
+			if _, forArea := report.(*settlement.AreaReport); forArea {
+				printFact(cmd.OutOrStdout(), "Timelines", "each site keeps that of its own part, so run this at a site that was slow")
+			}
 			printTimeline(cmd.OutOrStdout(), timeline)
 		}
 		if outDir == "" {

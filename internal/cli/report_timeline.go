@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/ebbgate/ebbgate/internal/core/forecast"
+	"github.com/ebbgate/ebbgate/internal/core/planner"
 	"github.com/ebbgate/ebbgate/internal/core/timeline"
 )
 
@@ -21,44 +23,69 @@ func printTimeline(w io.Writer, t *timeline.Timeline) {
 	} else {
 		printFact(w, "Timeline", "from its start: planned by %s after %s", t.Leader, formatSpan(&t.PlannedS))
 	}
-	printArrivals(w, "  Routers", t.Routers)
-	printArrivals(w, "  Gates", t.Gates)
+	printDelivery(w, t.Delivery)
+	for _, next := range t.Takeovers {
+		printFact(w, "  Takeover", "%s planned after %s, which was %s after the last plan",
+			next.Leader, formatSpan(&next.PlannedS), formatSpan(new(next.PlannedS-next.LastPlanS)))
+		printDelivery(w, next.Delivery)
+	}
 	for _, pool := range slices.Sorted(maps.Keys(t.Closed)) {
 		closed := t.Closed[pool]
-		if closed.Count == 0 {
-			continue
+		text := fmt.Sprintf("%d of %d in the pool %s were empty%s", closed.Done, closed.Count, pool, formatProgress(closed.Progress))
+		if closed.Reopened > 0 {
+			text += fmt.Sprintf("; %d more were given work again, or lost", closed.Reopened)
 		}
-		printFact(w, "  Closed", "%d of pool %s were empty: %s", closed.Done, pool, formatProgress(closed.Progress))
-		if len(closed.Last) > 0 {
-			last, held := closed.Last[0], ""
-			if last.BeganS != nil {
-				held = fmt.Sprintf(", held by an answer of %d tokens that began at %+.1f s", last.Tokens, *last.BeganS)
-			}
-			printFact(w, "", "the last was %s on %s%s", last.Instance, last.Machine, held)
+		printFact(w, "  Closed", "%s", text)
+		for _, last := range closed.Last[:min(len(closed.Last), 3)] {
+			printFact(w, "    Last", "%s on %s, after %s%s", last.Instance, last.Machine, formatSpan(&last.AtS), describeHeld(last))
 		}
 	}
-	for _, next := range t.Takeovers {
-		printFact(w, "Takeover", "%s planned after %s, which was %s after the last plan", next.Leader, formatSpan(&next.PlannedS), formatSpan(new(next.PlannedS-next.LastPlanS)))
-		printArrivals(w, "  Routers", next.Routers)
-		printArrivals(w, "  Gates", next.Gates)
+	for _, busy := range t.Busy {
+		printFact(w, "  Still busy", "%s on %s, after %s%s", busy.Instance, busy.Machine, formatSpan(&busy.AtS), describeHeld(busy))
+	}
+	for _, share := range t.HeldBy {
+		printFact(w, "  Held by", "the key %s: its answers, of up to %d tokens, kept %d of the closed instances busy past %.0f s, for %.0f s more in all",
+			share.APIKey, share.Tokens, share.Instances, forecast.DeadlineS, share.OverS)
 	}
 }
 
-func printArrivals(w io.Writer, role string, a timeline.Arrivals) {
-	if len(a.Last) > 0 {
-		printFact(w, role, "%d had the plan: %s; the last was %s", a.Done, formatProgress(a.Progress), a.Last[0].Node)
+func describeHeld(held timeline.Held) (text string) {
+	if held.BeganS != nil {
+		text = ": an answer"
+		if held.Answers > 1 {
+			text = fmt.Sprintf(": %d answers, the oldest", held.Answers)
+		}
+		if held.APIKey != "" {
+			text += " of the key " + held.APIKey
+		}
+		text += fmt.Sprintf(", %d tokens in %.1f s", held.Tokens, held.AtS-*held.BeganS)
+		if held.RequestID != "" {
+			text += ", request " + held.RequestID
+		}
+	}
+	if held.Slowdown >= planner.SlowRatio {
+		text += fmt.Sprintf("; its engine's steps took %.1f times as long as its profile says", held.Slowdown)
+	}
+	return text
+}
+
+func printDelivery(w io.Writer, d timeline.Delivery) {
+	for i, a := range []timeline.Arrivals{d.Routers, d.Gates} {
+		text := fmt.Sprintf("%d of %d reported the plan%s", a.Done, a.Count, formatProgress(a.Progress))
+		if len(a.Last) > 0 {
+			text += "; the last was " + a.Last[0].Node
+		}
+		printFact(w, []string{"  Routers", "  Gates"}[i], "%s", text)
 	}
 }
 
+// formatProgress begins with a colon, unless it is empty.
 func formatProgress(p timeline.Progress) string {
 	var parts []string
 	for i, atS := range []*float64{p.HalfS, p.P90S, p.AllS} {
 		if atS != nil {
-			parts = append(parts, []string{"half", "90%", "all"}[i]+" after "+formatSpan(atS))
+			parts = append(parts, []string{": half", "90%", "all"}[i]+" after "+formatSpan(atS))
 		}
-	}
-	if p.Done < p.Count {
-		parts = append(parts, fmt.Sprintf("no word yet from %d more", p.Count-p.Done))
 	}
 	return strings.Join(parts, ", ")
 }
@@ -67,5 +94,5 @@ func formatSpan(spanS *float64) string {
 	if *spanS < 1 {
 		return fmt.Sprintf("%.0f ms", 1000**spanS)
 	}
-	return fmt.Sprintf("%.2f s", *spanS)
+	return fmt.Sprintf("%.1f s", *spanS)
 }

@@ -77,6 +77,7 @@ func printStatus(w io.Writer, s api.Status) {
 	}
 	if s.State == planner.Short {
 		printFact(w, "Shortfall", "%s", describeShortfall(s))
+		printFact(w, "", "`ebbgate report %s` names any closed instances that are still busy, and whose answers hold them", s.CommandID)
 	} else if s.Reason != "" {
 		printFact(w, "Note", "%s", s.Reason)
 	}
@@ -159,6 +160,13 @@ func printHealth(w io.Writer, s api.Status) {
 	printNames(w, "Dead", "gates: ", h.DeadGates)
 	printNames(w, "On an old plan", "", s.OldPlan)
 	printWarnings(w, s)
+	const mostSlow = 3
+	for _, machine := range s.SlowMachines[:min(len(s.SlowMachines), mostSlow)] {
+		printSlow(w, machine)
+	}
+	if s.SlowMachineCount > mostSlow {
+		printFact(w, "Slow", "%d more, which `ebbgate machines` lists", s.SlowMachineCount-mostSlow)
+	}
 	printFact(w, "Can still lose", "controllers: %d, routers: %d, gates: %d", h.SpareControllers, h.SpareRouters, h.SpareGates)
 	if s.Leaderless {
 		printFact(w, "Leader", "none; %s stands in, with a record that is %.0f s old", s.StandIn, s.RecordAgeS)

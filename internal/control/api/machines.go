@@ -43,6 +43,8 @@ type Machine struct {
 	Down      int            `json:"down"`
 	Answers   int            `json:"answers"`
 	Enrolled  bool           `json:"enrolled"`
+	// Slow is set if some of its engines are much slower than is usual in their pools.
+	Slow *planner.SlowMachine `json:"slow,omitempty"`
 	// Rest is set while the machine is out of service for a rest.
 	Rest *rest.MachineStatus `json:"rest,omitempty"`
 }
@@ -75,8 +77,13 @@ func (s *Server) getMachines(*http.Request) (int, any, error) {
 	reply.Absent = append([]string{}, account.Roster.Absent...)
 	retired, rests := setOf(reply.Retired), restsByMachine(account.Rest)
 	cordoned := setOf(command.Selected(account.Roster.Members, agenda.Cordons...))
+	slow := map[string]*planner.SlowMachine{}
+	for _, machine := range s.cfg.slowMachines() {
+		slow[machine.Name] = &machine
+	}
 	for _, member := range account.Roster.Members {
 		machine := machineOf(member, about[member.Name], account.Activity, cordoned[member.Name])
+		machine.Slow = slow[member.Name]
 		if machine.State == "serving" && routers.miss(member.Name) {
 			machine.State = "unreachable"
 		}

@@ -66,6 +66,8 @@ type Config struct {
 	Log   *slog.Logger
 	// EnergyPrice, if set, gives the present setting.
 	EnergyPrice func() *config.EnergyPrice
+	// SlowMachines, if set, lists the slowest first.
+	SlowMachines func() []planner.SlowMachine
 	// Removed, if set, reports whether the present config lacks a pool. Gates declare its engines until they restart.
 	Removed func(fleet.Pool) bool
 }

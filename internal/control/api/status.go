@@ -12,6 +12,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/command"
 	"github.com/ebbgate/ebbgate/internal/core/loop"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
+	"github.com/ebbgate/ebbgate/internal/core/rest"
 )
 
 const statusPattern = "GET /v1/status"
@@ -22,6 +23,8 @@ const (
 	// nearS is how long before a scheduled command status may warn that it is out of reach. Earlier traffic says too little
 	// about it.
 	nearS = 900
+	// mostListed bounds a list of machines that only gives examples.
+	mostListed = 20
 )
 
 // Status is the body of GET /v1/status.
@@ -42,6 +45,11 @@ type Status struct {
 	// Command is in force or being released; Next is the first that is scheduled.
 	Command *command.Command `json:"command,omitempty"`
 	Next    *command.Command `json:"next,omitempty"`
+	// SlowMachines has the slowest few of SlowMachineCount.
+	SlowMachines     []planner.SlowMachine `json:"slow_machines"`
+	SlowMachineCount int                   `json:"slow_machine_count"`
+	// RestCounts is set in a brief status, and counts the machines in each state of a rest.
+	RestCounts map[rest.State]int `json:"rest_counts,omitempty"`
 	// ConfigDiffers names the nodes whose config is not that of the controller that plans.
 	ConfigDiffers []string `json:"config_differs"`
 	// Warnings are faults that do not show in the figures, such as a failing grid poll.
@@ -49,14 +57,43 @@ type Status struct {
 }
 
 func (s *Server) getStatus(r *http.Request) (int, any, error) {
-	if err := s.cfg.Ledger.Confirm(r.Context()); err != nil {
-		if account := s.cfg.Site.Account(); account.Leaderless {
-			return http.StatusOK, s.describe(account), nil
-		}
-		return 0, nil, err
+	var status Status
+	err := s.cfg.Ledger.Confirm(r.Context())
+	if err == nil {
+		status, err = s.Status()
+	} else if account := s.cfg.Site.Account(); account.Leaderless {
+		status, err = s.Describe(account), nil
 	}
-	status, err := s.Status()
+	if r.URL.Query().Get("brief") == "true" {
+		status.abridge()
+	}
 	return http.StatusOK, status, err
+}
+
+// abridge shortens the lists that can have half of a campus's machines. Rests that have gone wrong come first.
+func (s *Status) abridge() {
+	if s.Rest == nil {
+		return
+	}
+	brief := *s.Rest
+	s.Rest, s.RestCounts = &brief, map[rest.State]int{}
+	var troubled, others []rest.MachineStatus
+	for _, machine := range brief.Machines {
+		if s.RestCounts[machine.State]++; machine.State == rest.Stuck || machine.Problem != "" {
+			troubled = append(troubled, machine)
+		} else if s.RestCounts[machine.State] <= mostListed {
+			others = append(others, machine)
+		}
+	}
+	brief.Machines = append(append([]rest.MachineStatus{}, troubled[:min(len(troubled), mostListed)]...), others...)
+	brief.CouldRest = brief.CouldRest[:min(len(brief.CouldRest), mostListed)]
+}
+
+func (c *Config) slowMachines() []planner.SlowMachine {
+	if c.SlowMachines == nil {
+		return nil
+	}
+	return c.SlowMachines()
 }
 
 // Planning reports whether this controller leads and has made a plan. A new leader's caller waits a moment for that.
@@ -71,12 +108,15 @@ func (s *Server) Status() (Status, error) {
 	if account.State == "" || account.Leaderless {
 		return Status{}, ledger.ErrNotLeader
 	}
-	return s.describe(account), nil
+	return s.Describe(account), nil
 }
 
-func (s *Server) describe(account loop.Account) Status {
+// Describe makes the status of a plan's account.
+func (s *Server) Describe(account loop.Account) Status {
 	status := Status{Status: account.Shown(), Leader: s.cfg.Ledger.Name(), At: s.cfg.Ledger.Now()}
 	status.LeastOffer, status.ReadinessCost = s.leastOffer(account.LeastOffer, status.At), s.readinessCost(status.ReadinessKW)
+	slow := s.cfg.slowMachines()
+	status.SlowMachines, status.SlowMachineCount = append([]planner.SlowMachine{}, slow[:min(len(slow), mostListed)]...), len(slow)
 	if account.Leaderless {
 		status.Leader, status.Leaderless, status.StandIn, status.RecordAgeS = "", true, status.Leader, account.RecordAgeS
 		status.Warnings = []string{"no controller leads: recorded commands go on, but none can be given, read or released"}

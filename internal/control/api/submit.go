@@ -52,6 +52,12 @@ func (s *Server) awaitPlanning(entry *command.Entry) bool {
 	return planning
 }
 
+// CheckFeed gives the warning that a feed's ceiling would be recorded with, or why it would be refused.
+func (s *Server) CheckFeed(request command.Request) (warning string, err error) {
+	account := s.cfg.Site.Account()
+	return account.CheckFeed(request.Feed, *request.LimitKW)
+}
+
 // submitOnFeed records a feed's ceiling, which needs no baseline.
 func (s *Server) submitOnFeed(ctx context.Context, entry command.Entry) (command.Result, error) {
 	account, request := s.cfg.Site.Account(), entry.Submit

@@ -85,8 +85,9 @@ func Run(ctx context.Context, n *node.Node, dataDir string, listeners Listeners)
 	server := api.New(api.Config{
 		Removed: func(pool fleet.Pool) bool { return n.Current().Models[pool] == nil },
 		Ledger:  commands, Site: site, Timelines: site, Peers: site.peers, Keys: keys, Clock: n.Clock, Log: n.Log,
-		EnergyPrice: func() *config.EnergyPrice { return n.Current().EnergyPrice },
+		EnergyPrice: func() *config.EnergyPrice { return n.Current().EnergyPrice }, SlowMachines: site.slowMachines,
 	})
+	n.Metrics.MustRegister(site.healthMetrics(server))
 	site.recorder, hub.Enrol = server, newEnrolment(n, keys, revoker, server).Serve
 	site.peers.takeCommands(server)
 	site.peers.shareRevocations(revoker)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/ebbgate/ebbgate/internal/control/dashboard"
 	"github.com/ebbgate/ebbgate/internal/control/feed"
 	"github.com/ebbgate/ebbgate/internal/core/loop"
 	"github.com/ebbgate/ebbgate/internal/core/membership"
@@ -123,11 +124,11 @@ func (s *site) begin() {
 	s.recallTime(s.commands.Agenda().Guess, true)
 	left, leftAtS, err := inherit(s.lead.Inherit)
 	inherited := &left.Handover
-	s.history = left.History.Shifted(leftAtS - left.AtS)
+	s.history = left.Chart.Shifted(leftAtS - left.AtS)
 	s.timelines = left.Timelines
 	s.timelines.Resume(s.clock.NowS(), leftAtS-left.AtS, max(leftAtS, s.hub.View().Held.MadeAtS))
 	if err != nil {
-		inherited, s.history, s.timelines = nil, nil, timeline.Book{}
+		inherited, s.history, s.timelines = nil, dashboard.History{}, timeline.Book{}
 		if !errors.Is(err, feed.ErrNoHandover) {
 			s.log.Warn("cannot read the last leader's memory, so starting without it", "error", err)
 		}
@@ -169,14 +170,16 @@ func (s *site) plan() (sent bool) {
 
 	status := &decision.Account.Status
 	if nowS-s.chartedAtS >= 1 {
-		s.history, s.chartedAtS = s.history.With(nowS, status, s.meterKW), nowS
+		s.history, s.chartedAtS = s.history.With(nowS, new(decision.Account.Shown()), s.meterKW), nowS
+		s.slow = s.loop.Planner().SlowMachines()
 	}
 	if decision.Handover != nil {
 		s.lead.HandOver(nowS, handover{*decision.Handover, s.history, s.timelines})
 	}
 	last := s.latest.Swap(&outcome{
 		atS: nowS, sentAtS: s.clock.NowS(), version: decision.Plan.Version, account: decision.Account,
-		roster: roster, loads: decision.Loads[:min(len(decision.Loads), roster.SlotCount)], history: s.history, duplicates: feed.Ask(s.lead, (*membership.Tracker).Duplicates), lead: s.lead,
+		roster: roster, loads: decision.Loads[:min(len(decision.Loads), roster.SlotCount)], history: s.history, slow: s.slow,
+		duplicates: feed.Ask(s.lead, (*membership.Tracker).Duplicates), lead: s.lead,
 	})
 	if last != nil && last.account.State != status.State {
 		s.log.Info("state changed", "state", status.State, "command", status.CommandID,

@@ -12,7 +12,8 @@ import (
 // handover is what a planning controller leaves to its successor.
 type handover struct {
 	loop.Handover
-	History   dashboard.History
+	// Chart was History up to 0.7.0, which would refuse the whole handover if that name had this form.
+	Chart     dashboard.History
 	Timelines timeline.Book
 }
 

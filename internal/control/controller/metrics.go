@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/ebbgate/ebbgate/internal/base/clock"
+	"github.com/ebbgate/ebbgate/internal/control/api"
 	"github.com/ebbgate/ebbgate/internal/control/feed"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/metering"
@@ -33,6 +34,8 @@ var (
 // Only on the controller that plans, so that no stale figure is ever scraped.
 var (
 	stateDesc         = describe("state", "1 for the state that the site is in.", "state")
+	healthDesc        = describe("health", "1 for the site's condition, as status gives it.", "condition")
+	slowDesc          = describe("slow_machines", "Machines with an engine that is much slower than is usual in its pool. Status names them.")
 	slackDesc         = describe("slack", "1 while the only commands are ceilings that hold nothing back.")
 	meterDesc         = describe("meter_state", "1 for the state of the facility meter. Absent if none is configured.", "state")
 	powerDesc         = describe("power_watts", "Facility power: the model's figure, trimmed by the meter.")
@@ -157,6 +160,7 @@ func (s *site) metrics(emit emitter) {
 		emit.flag(stateDesc, status.State == state, string(state))
 	}
 	emit.flag(slackDesc, status.Slack)
+	emit.gauge(slowDesc, float64(len(last.slow)))
 	if s.config.Meter.Enabled() {
 		for _, state := range metering.States {
 			emit.flag(meterDesc, status.Meter == state, string(state))
@@ -183,6 +187,17 @@ func (s *site) metrics(emit emitter) {
 	emit.gauge(backlogAgeDesc, status.Backlog.LongestS)
 	emit.fleet(status)
 	emit.service(&status.Service)
+}
+
+func (s *site) healthMetrics(server *api.Server) collector {
+	return func(emit emitter) {
+		if last := s.current(); last != nil {
+			condition := server.Describe(last.account).Health.Condition
+			for _, possible := range []api.Condition{api.Healthy, api.Degraded, api.Outage} {
+				emit.flag(healthDesc, condition == possible, string(possible))
+			}
+		}
+	}
 }
 
 func (e emitter) fleet(status *planner.Status) {

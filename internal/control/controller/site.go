@@ -83,6 +83,7 @@ type site struct {
 	timelines                        timeline.Book
 	following                        string
 	history                          dashboard.History
+	slow                             []planner.SlowMachine
 	meterKW, chartedAtS, gatherFromS float64
 }
 
@@ -94,6 +95,7 @@ type outcome struct {
 	roster       *plan.Roster
 	loads        plan.Loads
 	history      dashboard.History
+	slow         []planner.SlowMachine
 	duplicates   []string
 	lead         *feed.Lead
 }
@@ -220,8 +222,16 @@ func (s *site) Picture() (dashboard.Picture, bool) {
 		return dashboard.Picture{}, false
 	}
 	return dashboard.Picture{
-		AtS: last.atS, Roster: last.roster, Activity: last.account.Activity, Loads: last.loads, History: last.history,
+		AtS: last.atS, ClockScale: s.clock.Scale(), Roster: last.roster, Activity: last.account.Activity, Loads: last.loads,
+		Slow: last.slow, History: last.history,
 	}, true
+}
+
+func (s *site) slowMachines() []planner.SlowMachine {
+	if last := s.current(); last != nil {
+		return last.slow
+	}
+	return nil
 }
 
 // Preview implements dashboard.Site.

@@ -181,7 +181,7 @@ func TestSuccessorStartsWarmAndTheDeposedFallsSilent(t *testing.T) {
 		kw += 1e-6
 		a.meter(kw)
 		picture, _ := a.Picture()
-		return len(picture.History) >= 4
+		return len(picture.History.Points) >= 4
 	})
 	seat := r.gate.View().Seat
 	assert.Empty(t, b.Account().State, "a follower has no status of its own")
@@ -193,7 +193,8 @@ func TestSuccessorStartsWarmAndTheDeposedFallsSilent(t *testing.T) {
 	assert.True(t, baseline.Measured, "only its predecessor read the meter")
 	assert.InDelta(t, 2.5, baseline.KW, 0.05)
 	picture, _ := b.Picture()
-	assert.GreaterOrEqual(t, len(picture.History), 3)
+	assert.GreaterOrEqual(t, len(picture.History.Points), 3)
+	assert.GreaterOrEqual(t, picture.History.Spans[0].Count, 3)
 	r.awaitOpenIn(2)
 	assert.Equal(t, seat, r.gate.View().Seat)
 

@@ -2,7 +2,6 @@ package controller
 
 import (
 	"github.com/ebbgate/ebbgate/internal/core/loop"
-	"github.com/ebbgate/ebbgate/internal/core/planner"
 	"github.com/ebbgate/ebbgate/internal/core/timeline"
 )
 
@@ -11,7 +10,7 @@ func (s *site) noteSent(atS float64, decision *loop.Decision) {
 	account := &decision.Account
 	s.timelines.Sent(timeline.Sent{
 		AtS: atS, At: s.commands.Now().Add(s.clock.Real(atS - s.clock.NowS())), ClockScale: s.clock.Scale(), Leader: s.name,
-		Plan: decision.Plan, Roster: account.Roster, Loads: decision.Loads, Shedding: account.State == planner.Shedding,
+		Plan: decision.Plan, Roster: account.Roster, Loads: decision.Loads, State: account.State,
 		Gates: len(account.Roster.Members) - len(account.DeadGates), Routers: account.LiveRouters,
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/klauspost/compress/gzhttp"
 	"github.com/rs/cors"
 
 	"github.com/ebbgate/ebbgate/internal/base/auth"
@@ -38,11 +39,12 @@ type Site interface {
 
 // Picture is the site as of one plan.
 type Picture struct {
-	AtS    float64
-	Roster *plan.Roster
+	AtS, ClockScale float64
+	Roster          *plan.Roster
 	// Activity and Loads have one entry a slot.
 	Activity []planner.Activity
 	Loads    plan.Loads
+	Slow     []planner.SlowMachine
 	History  History
 }
 
@@ -72,6 +74,7 @@ func Register(mux *http.ServeMux, c Config) {
 	v1 := http.NewServeMux()
 	v1.Handle("GET /v1/dashboard/session", c.Server.Require(auth.View, api.Endpoint(c.session)))
 	c.Server.ToLeader("GET /v1/dashboard/live", api.Endpoint(c.live))
+	c.Server.ToLeader("GET /v1/dashboard/history", api.Endpoint(c.history))
 	c.Server.ToLeader("GET /v1/dashboard/roster", api.Endpoint(c.roster))
 	c.Server.ToLeader("GET /v1/dashboard/draft", api.Endpoint(c.draft))
 	c.Server.ToLeader("GET /v1/dashboard/report", api.Endpoint(c.report))
@@ -79,11 +82,15 @@ func Register(mux *http.ServeMux, c Config) {
 	c.Server.Register(v1)
 	// The page may have come from another controller, under any of its names. Everything here
 	// needs a token in a header, which no browser adds by itself, so another site gains nothing.
-	mux.Handle("/v1/", cors.New(cors.Options{
+	open := cors.New(cors.Options{
 		AllowedMethods: []string{http.MethodGet, http.MethodPost, http.MethodDelete},
 		AllowedHeaders: []string{"Authorization", "Content-Type", api.TicketHeader},
 		MaxAge:         600,
-	}).Handler(v1))
+	}).Handler(v1)
+	mux.Handle("/v1/", open)
+	// The page asks for these several times a second, perhaps from far away.
+	mux.Handle("/v1/status", gzhttp.GzipHandler(open))
+	mux.Handle("/v1/dashboard/", gzhttp.GzipHandler(open))
 }
 
 // contentPolicy lets the page call the controllers and nothing else. A report that it opens inherits the policy.
@@ -119,17 +126,14 @@ type live struct {
 	// Activity and Loads are base64, a byte a slot.
 	Activity []planner.Activity `json:"activity"`
 	Loads    plan.Loads         `json:"loads"`
-	History  History            `json:"history"`
+	// Slow has the slots that are slow for their pools.
+	Slow []plan.Slot `json:"slow"`
 	listing
 }
 
 func tag(roster *plan.Roster) string { return fmt.Sprintf("%x.%d", roster.Numbering, roster.Revision) }
 
 func (c Config) live(r *http.Request) (int, any, error) {
-	windowS, err := number(r, "window_s", HistoryS)
-	if err != nil {
-		return 0, nil, err
-	}
 	past, err := number(r, "past", command.MaxCommands)
 	if err != nil {
 		return 0, nil, err
@@ -138,9 +142,12 @@ func (c Config) live(r *http.Request) (int, any, error) {
 	if !leading {
 		return 0, nil, ledger.ErrNotLeader
 	}
-	history := append(History{}, picture.History.since(picture.AtS-windowS)...).Shifted(-picture.AtS)
+	slow := []plan.Slot{}
+	for _, machine := range picture.Slow {
+		slow = append(slow, machine.Slots...)
+	}
 	return http.StatusOK, live{
-		Roster: tag(picture.Roster), Activity: picture.Activity, Loads: picture.Loads, History: history, listing: c.list(int(past)),
+		Roster: tag(picture.Roster), Activity: picture.Activity, Loads: picture.Loads, Slow: slow, listing: c.list(int(past)),
 	}, nil
 }
 
@@ -149,6 +156,8 @@ type poolSlots struct {
 	Pool  fleet.Pool  `json:"pool"`
 	Slots []plan.Slot `json:"slots"`
 	Names []string    `json:"names"`
+	// Machines has each one's place in the list of machines.
+	Machines []int `json:"machines"`
 }
 
 func (c Config) roster(*http.Request) (int, any, error) {
@@ -156,7 +165,7 @@ func (c Config) roster(*http.Request) (int, any, error) {
 	if !leading {
 		return 0, nil, ledger.ErrNotLeader
 	}
-	pools := []*poolSlots{}
+	pools, machines := []*poolSlots{}, []string{}
 	for _, member := range picture.Roster.Members {
 		for i, instance := range member.Instances {
 			at, known := slices.BinarySearchFunc(pools, instance.Pool, func(p *poolSlots, pool fleet.Pool) int { return cmp.Compare(p.Pool, pool) })
@@ -165,10 +174,11 @@ func (c Config) roster(*http.Request) (int, any, error) {
 			}
 			pool := pools[at]
 			pool.Slots = append(pool.Slots, member.FirstSlot+plan.Slot(i))
-			pool.Names = append(pool.Names, instance.Name)
+			pool.Names, pool.Machines = append(pool.Names, instance.Name), append(pool.Machines, len(machines))
 		}
+		machines = append(machines, member.Name)
 	}
-	return http.StatusOK, map[string]any{"tag": tag(picture.Roster), "pools": pools}, nil
+	return http.StatusOK, map[string]any{"tag": tag(picture.Roster), "pools": pools, "machines": machines}, nil
 }
 
 // number reads a positive query parameter.

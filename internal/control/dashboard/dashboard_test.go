@@ -2,14 +2,17 @@ package dashboard
 
 import (
 	"encoding/json"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -42,10 +45,11 @@ type served struct {
 }
 
 func serve(t *testing.T) served {
-	roster := plan.Roster{Numbering: 0xab}.Join(plan.Gate{Instances: []plan.Instance{{Name: "s", Pool: fleet.Small}, {Name: "l", Pool: fleet.Large}}})
+	roster := plan.Roster{Numbering: 0xab}.Join(plan.Gate{Name: "m", Instances: []plan.Instance{{Name: "s", Pool: fleet.Small}, {Name: "l", Pool: fleet.Large}}})
 	s := served{Cluster: apitest.New(t, nil), ServeMux: http.NewServeMux(), site: &fixedSite{leading: true, picture: Picture{
 		AtS: 1000, Roster: &roster, Activity: []planner.Activity{planner.Open, planner.Silent}, Loads: plan.Loads{255, 0},
-		History: History{{AtS: 900, PowerKW: 1}, {AtS: 999, PowerKW: 2}},
+		History: History{}.With(900, &planner.Status{PowerKW: 1}, 0).With(999, &planner.Status{PowerKW: 2, AvailableKW: 4}, 0),
+		Slow:    []planner.SlowMachine{{Slots: []plan.Slot{0}}},
 	}}}
 	leader, _ := s.Leader()
 	node := s.Node(leader)
@@ -76,15 +80,19 @@ func TestEndpoints(t *testing.T) {
 		body := func(path string) string { return s.get(path, auth.View).Body.String() }
 		assert.Contains(t, body("/v1/dashboard/session"), `"can_command":false`)
 		assert.Contains(t, body("/v1/dashboard/session"), `{"name":"c0","url":"https://c0.example:7400/"}`)
-		assert.JSONEq(t, `{"roster": "ab.1", "activity": "AgQ=", "loads": "/wA=", "history": [{"at_s": -1, "power_kw": 2}], "open": [], "past": [], "older": 0,
+		assert.JSONEq(t, `{"roster": "ab.1", "activity": "AgQ=", "loads": "/wA=", "slow": [0], "open": [], "past": [], "older": 0,
 			"situation": "`+new(command.State).Situation(time.Now())+`"}`,
-			body("/v1/dashboard/live?window_s=60&past=1"))
-		assert.JSONEq(t, `{"tag": "ab.1", "pools": [{"pool": "large", "slots": [1], "names": ["l"]}, {"pool": "small", "slots": [0], "names": ["s"]}]}`,
+			body("/v1/dashboard/live?past=1"))
+		assert.Contains(t, body("/v1/dashboard/history?window_s=60"), `{"points":[{"at_s":-1,"power_kw":2,"offer_kw":4}],"spans":[]`)
+		assert.Contains(t, body("/v1/dashboard/history?window_s=86400"),
+			`{"points":[],"spans":[{"at_s":-100,"power":{"low_kw":1,"mean_kw":1.5,"high_kw":2},"offer":{"low_kw":0,"mean_kw":2,"high_kw":4}}]`)
+		assert.JSONEq(t, `{"tag": "ab.1", "pools": [{"pool": "large", "slots": [1], "names": ["l"], "machines": [0]},
+			{"pool": "small", "slots": [0], "names": ["s"], "machines": [0]}], "machines": ["m"]}`,
 			body("/v1/dashboard/roster"))
 		assert.Contains(t, s.get("/", "").Header().Get("Content-Security-Policy"), "default-src 'self'; connect-src 'self' https://c0.example:7400 https://*:7400;")
 		assert.Contains(t, s.get("/assets/main.js", "").Header().Get("Content-Type"), "javascript")
 		assert.Equal(t, http.StatusNotFound, s.get("/assets/types.d.ts", "").Code)
-		for _, name := range []string{"session", "live", "roster", "draft", "report"} {
+		for _, name := range []string{"session", "live", "history", "roster", "draft", "report"} {
 			assert.Equal(t, http.StatusForbidden, s.get("/v1/dashboard/"+name, auth.Chat).Code, name)
 		}
 		for _, bad := range []string{"", "0", "-5", "NaN", "Inf", "1.2MW"} {
@@ -93,7 +101,7 @@ func TestEndpoints(t *testing.T) {
 		assert.Contains(t, body("/v1/preview?cut_kw=7001"), "exceeds the site's whole draw of 7000.0 kW")
 		assert.NotContains(t, body("/v1/preview?cut_kw=6999"), "reason")
 		s.site.leading = false
-		for _, path := range []string{"/v1/preview?cut_kw=1", "/v1/dashboard/roster", "/v1/dashboard/live?window_s=1&past=1"} {
+		for _, path := range []string{"/v1/preview?cut_kw=1", "/v1/dashboard/roster", "/v1/dashboard/live?past=1", "/v1/dashboard/history?window_s=1"} {
 			assert.Equal(t, http.StatusServiceUnavailable, s.get(path, auth.View).Code, path)
 		}
 	})
@@ -147,7 +155,7 @@ func TestACutEndsOnlyTheCommandThatItNames(t *testing.T) {
 			}
 			return ids
 		}
-		list := func() listing { return read[listing](t, s, "/v1/dashboard/live?window_s=1&past=1") }
+		list := func() listing { return read[listing](t, s, "/v1/dashboard/live?past=1") }
 		record(command.Request{ID: "plain", CutKW: new(100.0), ForS: 600})
 		record(command.Request{ID: "grid", CutKW: new(200.0), ForS: 600, Alongside: true})
 		deeper, weaker := call("cut=1MW&hold=1h"), call("cut=1kW&hold=1m")
@@ -178,10 +186,68 @@ func TestHistoryNeverShowsABadMeterAsMeasured(t *testing.T) {
 	} {
 		history = history.With(float64(atS), &status, 99)
 	}
-	assert.Equal(t, History{
+	assert.Equal(t, []Point{
 		{AtS: 1, PowerKW: 100, MeterKW: 99},
 		{AtS: 2, PowerKW: 80, BaselineKW: 100, LimitKW: 80},
 		{AtS: 3, PowerKW: 90, MeterKW: 99, BaselineKW: 100},
-	}, history)
-	assert.Len(t, history.With(HistoryS+2.5, &planner.Status{PowerKW: 1}, 0), 2)
+	}, history.Points)
+	assert.Len(t, history.With(recentS+2.5, &planner.Status{PowerKW: 1}, 0).Points, 2)
+}
+
+// aDay has run for 25 hours, with a cut of half a minute at noon of its last 24.
+func aDay() (history History) {
+	for atS := -25 * 3600.0; atS <= 0; atS++ {
+		status := planner.Status{State: planner.Normal, PowerKW: 80_000 + 9000*math.Sin(atS/13751), AvailableKW: 14_000 + 2000*math.Sin(atS/5000)}
+		if atS >= -12*3600 && atS < -12*3600+30 {
+			status = planner.Status{State: planner.Holding, PowerKW: 60_000, BaselineKW: 80_000, TargetKW: 19_000, AvailableKW: 500}
+		}
+		status.Meter = metering.OK
+		history = history.With(atS, &status, status.PowerKW)
+	}
+	return history
+}
+
+func TestADaysHistoryKeepsAShortCutThroughAHandover(t *testing.T) {
+	history := aDay()
+	handedOut := history.Shifted(0)
+	history.With(1, &planner.Status{PowerKW: 1}, 0)
+	assert.Equal(t, handedOut, history)
+
+	left, err := cbor.Marshal(history)
+	require.NoError(t, err)
+	assert.Less(t, len(left), 70_000)
+	var inherited History
+	require.NoError(t, cbor.Unmarshal(left, &inherited))
+	assert.Equal(t, history, inherited)
+
+	spans := inherited.Shifted(1000).Spans
+	assert.InDelta(t, 1000-dayS, spans[0].AtS, spanS)
+	cut := spans[slices.IndexFunc(spans, func(s Span) bool { return s.LimitKW > 0 })]
+	assert.Equal(t, []float32{1000 - 12*3600, 60_000, 61_000, 500}, []float32{float32(cut.AtS), cut.Power.LowKW, cut.LimitKW, cut.Offer.LowKW})
+	assert.InDelta(t, 75_000, cut.Power.MeanKW, 100)
+}
+
+func TestACeilingEndsOnlyTheCommandThatItNames(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := serve(t)
+		ceiling := func(form string) draft { return read[draft](t, s, "/v1/dashboard/draft?hold=1h&ceiling="+form) }
+		record := func(form string) string {
+			recorded, err := s.Client(s.Names...).Curtail(t.Context(), *ceiling(form).Request)
+			require.NoError(t, err)
+			return recorded.Command.ID
+		}
+		assert.InDelta(t, apitest.BaselineKW-6000, ceiling("6MW").Preview.CutKW, 0)
+		assert.Zero(t, ceiling("9MW").Preview.CutKW)
+		utility, hall := record("6MW"), record("5MW")
+		eased := record("5.5MW&replaces=" + hall)
+		open := read[listing](t, s, "/v1/dashboard/live?past=1").Open
+		require.Len(t, open, 2)
+		assert.Equal(t, []any{utility, eased, 5500.0}, []any{open[0].ID, open[1].ID, *open[1].LimitKW})
+
+		assert.Contains(t, ceiling("1MW&feed=a&replaces=" + utility).Problems["replaces"], "same feed")
+		assert.Contains(t, ceiling("1MW&feed=a").Problems["feed"], "has no feeds")
+		assert.Contains(t, ceiling("1MW&area=south").Problems, "area")
+		assert.Contains(t, ceiling("0kW").Problems["cut"], "a ceiling must be above zero")
+		assert.Contains(t, read[draft](t, s, "/v1/dashboard/draft?hold=1h&cut=1MW&feed=a").Problems["feed"], "not a cut")
+	})
 }

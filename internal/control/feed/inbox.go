@@ -143,7 +143,7 @@ func (r *Reports) add(nowS float64, cover envelope) error {
 // dropBadFigures keeps a faulty figure out of the sums of the whole fleet. It keeps the
 // rest of the report, since a gate that seems silent gets no work.
 func dropBadFigures(instance *report.Instance) {
-	const beyondReason = 1e9
+	const beyondReason, mostHolderBytes = 1e9, 512
 	bad := func(figure float32) bool { return !(figure >= 0 && figure < beyondReason) }
 	for _, figure := range [...]*float32{&instance.ModelW, &instance.MeasuredW, &instance.Slowdown} {
 		if bad(*figure) {
@@ -151,6 +151,9 @@ func dropBadFigures(instance *report.Instance) {
 		}
 	}
 	instance.Foreign = max(instance.Foreign, 0)
+	if holder := instance.Holder; holder != nil && (bad(holder.AgeS) || len(holder.APIKey)+len(holder.RequestID) > mostHolderBytes) {
+		instance.Holder = nil
+	}
 	instance.Finished = slices.DeleteFunc(instance.Finished, func(f report.Finished) bool {
 		return bad(f.FirstTokenS) || bad(f.PerTokenS)
 	})

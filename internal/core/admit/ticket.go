@@ -221,5 +221,8 @@ func (s *slab) keep(t *Ticket) *Ticket {
 // Class is the one whose targets the ticket was admitted by.
 func (t *Ticket) Class() fleet.ClassID { return t.flow.Class() }
 
+// Tokens is the answer's length so far. That of an answer which is not streamed is presumed.
+func (t *Ticket) Tokens() int { return t.generated() }
+
 // Wakes reports whether the plan had closed the instance, and it had no other work, when it took the request.
 func (t *Ticket) Wakes() bool { return t.wakes }

@@ -54,6 +54,15 @@ func (o Origin) PartID() string {
 	return fmt.Sprintf("area-%d:%s:%s", o.Revision, o.Giver, o.ID)
 }
 
+// FirstRevisionID is the id of a part's first revision, given that of any. It returns another command's id as it is.
+func FirstRevisionID(id string) string {
+	revision, call, _ := strings.Cut(id, ":")
+	if number, revised := strings.CutPrefix(revision, "area-"); revised && strings.Trim(number, "0123456789") == "" && strings.Contains(call, ":") {
+		return "area:" + call
+	}
+	return id
+}
+
 // OfSameCall reports whether an id is that of some revision of a part.
 func OfSameCall(id, partID string) bool {
 	revision, call, _ := strings.Cut(id, ":")

@@ -63,6 +63,7 @@ type Planner interface {
 	Step(nowS float64, order *plan.Order) planner.Decision
 	Schedule(aims []plan.Aim) plan.Schedule
 	Preview(cutKW float64) planner.Preview
+	SlowMachines() []planner.SlowMachine
 	FallS(share float64) *float64
 	Asks(nowS float64) []lease.Ask
 	Asked(nowS float64, from string, ask *lease.Ask) (lease.Grant, bool)

@@ -85,6 +85,8 @@ type Instance struct {
 	Untested bool `cbor:"42,keyasint,omitempty"`
 	// Cleared, unless 0, is the revision of the rests by which its gate takes no work, has none, and has passed on what it keeps.
 	Cleared uint64 `cbor:"71,keyasint,omitempty"`
+	// Holder is given now and then while a command has closed the instance and it has work, and once when that has ended.
+	Holder *Holder `cbor:"72,keyasint,omitempty"`
 
 	// Admitted counts the requests that were committed since the last report, and Declined the proposals that found no room.
 	Admitted uint32 `cbor:"12,keyasint,omitempty"`
@@ -100,6 +102,14 @@ type Instance struct {
 	// StartedContexts goes with the entries of Started.
 	StartedContexts Contexts  `cbor:"19,keyasint,omitempty"`
 	Fetched         []Fetched `cbor:"43,keyasint,omitempty"`
+}
+
+// Holder is the answer that has run longest on an instance, with its tokens so far. A router of 0.7.0 gives no APIKey.
+type Holder struct {
+	APIKey    string  `cbor:"1,keyasint,omitempty"`
+	RequestID string  `cbor:"2,keyasint,omitempty"`
+	Tokens    uint32  `cbor:"3,keyasint,omitempty"`
+	AgeS      float32 `cbor:"4,keyasint,omitempty"`
 }
 
 // Requests counts those that are running.

@@ -4,8 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ebbgate/ebbgate/internal/core/command"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/planner"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
@@ -30,6 +32,8 @@ type Book struct {
 
 // entry has a Timeline that counts from its command's start.
 type entry struct {
+	// ID is that of the revision which came first, if it is a part.
+	ID   string
 	Turn turn
 	// StartS is on the holder's clock, and StartUnixMicro on the site's.
 	StartS         float64
@@ -49,7 +53,7 @@ type Sent struct {
 	Plan       *plan.Plan
 	Roster     *plan.Roster
 	Loads      plan.Loads
-	Shedding   bool
+	State      planner.State
 	// Gates and Routers count those that are alive.
 	Gates, Routers int
 }
@@ -65,6 +69,7 @@ func (b *Book) Resume(nowS, byS, lastPlanS float64) {
 // Sent takes each plan. It leaves the book fit to hand over.
 func (b *Book) Sent(sent Sent) {
 	b.describe()
+	b.forgetNamesake(&sent)
 	now, last := turnOf(sent.Plan), b.last()
 	inForce := sent.Plan.Cut != nil && sent.Plan.Cut.LeftS > 0
 	switch {
@@ -84,27 +89,45 @@ func (b *Book) Sent(sent Sent) {
 		b.delivery = nil
 	}
 	if b.Draining != nil && b.Draining.Numbering == sent.Plan.Numbering && ageS < drainS {
-		b.Draining.follow(&sent, sent.AtS < b.begunS+plan.StaleS)
-		if last.Timeline.Closed = b.Draining.describe(); !b.Draining.over() {
+		b.Draining.follow(&sent, ageS, sent.AtS < b.begunS+plan.StaleS)
+		if b.Draining.describe(&last.Timeline, ageS); !b.Draining.over() {
 			return
 		}
 	}
 	b.Draining = nil
 }
 
-// open adds an entry for a plan's command, unless it has one or started long ago.
-func (b *Book) open(sent *Sent) bool {
-	id, startS := sent.Plan.Cut.CommandID, sent.AtS
-	if schedule := sent.Plan.Schedule; schedule != nil {
-		if at := slices.IndexFunc(schedule.Starts, func(s plan.Start) bool { return s.CommandID == id }); at >= 0 {
-			startS = min(startS, schedule.Starts[at].AtS)
+// startS is when the plan's command started, if the plan says.
+func (s *Sent) startS() (atS float64, known bool) {
+	if s.Plan.Cut == nil || s.Plan.Schedule == nil {
+		return s.AtS, false
+	}
+	for _, start := range s.Plan.Schedule.Starts {
+		if start.CommandID == s.Plan.Cut.CommandID {
+			return min(start.AtS, s.AtS), true
 		}
 	}
+	return s.AtS, false
+}
+
+// forgetNamesake drops the entry of an earlier command with the same id. A recovery from an old copy frees ids, and leaves the book.
+func (b *Book) forgetNamesake(sent *Sent) {
+	if startS, known := sent.startS(); known {
+		b.Entries = slices.DeleteFunc(b.Entries, func(e *entry) bool {
+			return e.ID == sent.Plan.Cut.CommandID && startS-e.StartS > freshS
+		})
+	}
+}
+
+// open adds an entry for a plan's command, unless it has one or started long ago.
+func (b *Book) open(sent *Sent) bool {
+	id := sent.Plan.Cut.CommandID
+	startS, _ := sent.startS()
 	if b.find(id) != nil || sent.AtS-startS > freshS {
 		return false
 	}
 	start := sent.At.Add(realTime(startS-sent.AtS, sent.ClockScale))
-	b.Entries = append(b.Entries[max(len(b.Entries)+1-mostKept, 0):], &entry{Turn: turnOf(sent.Plan), StartS: startS, StartUnixMicro: start.UnixMicro()})
+	b.Entries = append(b.Entries[max(len(b.Entries)+1-mostKept, 0):], &entry{ID: id, Turn: turnOf(sent.Plan), StartS: startS, StartUnixMicro: start.UnixMicro()})
 	b.Draining = &draining{Numbering: sent.Plan.Numbering, Pools: map[fleet.Pool]*drained{}}
 	return true
 }
@@ -185,6 +208,7 @@ func (b *Book) last() *entry {
 }
 
 func (b *Book) find(id string) *entry {
+	id = command.FirstRevisionID(id)
 	if at := slices.IndexFunc(b.Entries, func(e *entry) bool { return e.Turn.CommandID == id }); at >= 0 {
 		return b.Entries[at]
 	}

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/ebbgate/ebbgate/internal/core/command"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
@@ -15,6 +16,7 @@ const (
 )
 
 // turn is what makes a plan the first of a delivery: another command binds, or another controller plans.
+// The revisions of a site's part are one command, since a call is divided again just when a site is slow.
 type turn struct {
 	CommandID   string
 	Epoch, Term uint64
@@ -24,7 +26,7 @@ type turn struct {
 func turnOf(p *plan.Plan) turn {
 	t := turn{Epoch: p.Version.Epoch, Term: p.Version.Term, StandIn: p.Version.Interim > 0}
 	if p.Cut != nil {
-		t.CommandID = p.Cut.CommandID
+		t.CommandID = command.FirstRevisionID(p.Cut.CommandID)
 	}
 	return t
 }

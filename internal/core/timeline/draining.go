@@ -1,11 +1,14 @@
 package timeline
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/forecast"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/planner"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
@@ -25,7 +28,11 @@ type draining struct {
 	// Busy are closed and have work, and Emptied have been counted.
 	Busy, Emptied slots
 	Pools         map[fleet.Pool]*drained
+	// Shares are those of the instances that are empty.
+	Shares shares
 
+	// holders has the answers that gates last named. A new leader hears them again.
+	holders map[plan.Slot]Held
 	roles   []plan.Role
 	roster  *plan.Roster
 	members map[string]*plan.Member
@@ -35,7 +42,7 @@ type drained struct {
 	Busy, Reopened int
 	// Ticks are in order of time.
 	Ticks []tick
-	Last  []Emptied
+	Last  []Held
 }
 
 type tick struct {
@@ -55,7 +62,10 @@ func (s *slots) flip(slot plan.Slot) {
 }
 
 // follow takes each plan, with the loads that it was made from. A leader that is new may have yet to hear from an instance.
-func (d *draining) follow(sent *Sent, newLeader bool) {
+func (d *draining) follow(sent *Sent, ageS float64, newLeader bool) {
+	if d.holders == nil {
+		d.holders = map[plan.Slot]Held{}
+	}
 	if d.roster != sent.Roster {
 		d.roster, d.members = sent.Roster, make(map[string]*plan.Member, len(sent.Roster.Members))
 		for i := range sent.Roster.Members {
@@ -86,10 +96,10 @@ func (d *draining) follow(sent *Sent, newLeader bool) {
 	for name, pool := range d.Pools {
 		pool.Reopened, pool.Busy = pool.Reopened+pool.Busy-still[name], still[name]
 	}
-	d.Busy, d.Shed, d.roles = busy, d.Shed || !sent.Shedding, sent.Plan.Roles
+	// A cut that will be late is short from its first plan, and one that is out of reach stays so.
+	sheds := sent.State == planner.Shedding || sent.State == planner.Short && ageS < forecast.HeldFromS
+	d.Busy, d.Shed, d.roles = busy, d.Shed || !sheds, sent.Plan.Roles
 }
-
-func closes(role plan.Role) bool { return role == plan.Closed || role == plan.Capped }
 
 func (d *draining) pool(name fleet.Pool) *drained {
 	if d.Pools[name] == nil {
@@ -110,40 +120,52 @@ func (d *draining) hear(heardS float64, gate *report.Gate) {
 			continue
 		}
 		switch pool := d.pool(member.Instances[at].Pool); {
-		case len(instance.Started) > 0 && !closes(d.roles[slot]): // Plans open and close an instance often. Only new work undoes its draining.
+		case reopened(d.roles[slot], instance):
 			d.Busy.flip(slot)
 			pool.Busy, pool.Reopened = pool.Busy-1, pool.Reopened+1
 		case len(instance.Running) == 0 && instance.Up:
 			d.Busy.flip(slot)
 			d.Emptied.flip(slot)
-			pool.add(heardS, Emptied{Machine: member.Name, Instance: member.Instances[at].Name}, instance.Finished)
+			d.Shares = d.Shares.with(pool.add(heldOf(heardS, member, at, instance)))
+		case instance.Holder != nil:
+			d.holders[slot] = heldOf(heardS, member, at, instance)
 		}
 	}
 }
 
-// add counts an instance that is empty, given the answers that ended there last.
-func (p *drained) add(heardS float64, emptied Emptied, answers []report.Finished) {
-	now := int(math.Ceil(heardS * ticksPerS))
-	emptied.AtS = float64(now) / ticksPerS
-	if len(answers) > 0 {
-		last := &answers[len(answers)-1]
-		emptied.Tokens = int(last.Growth.ToTokens)
-		emptied.BeganS = new(heardS - float64(last.FirstTokenS) - float64(last.PerTokenS)*float64(max(emptied.Tokens-1, 0)))
+// heldOf falls back on the last answer that ended, for a gate that names none.
+func heldOf(heardS float64, member *plan.Member, at int, instance *report.Instance) Held {
+	held := Held{Machine: member.Name, Instance: member.Instances[at].Name, AtS: heardS, Answers: instance.Requests(), Slowdown: instance.Slowdown}
+	if holder := instance.Holder; holder != nil {
+		held.APIKey, held.RequestID, held.Tokens, held.BeganS = holder.APIKey, holder.RequestID, int(holder.Tokens), new(heardS-float64(holder.AgeS))
+	} else if count := len(instance.Finished); count > 0 {
+		last := &instance.Finished[count-1]
+		held.Tokens = int(last.Growth.ToTokens)
+		held.BeganS = new(heardS - float64(last.FirstTokenS) - float64(last.PerTokenS)*float64(max(held.Tokens-1, 0)))
 	}
+	return held
+}
+
+// add counts an instance that is empty, and returns it with its time rounded up to a tick.
+func (p *drained) add(emptied Held) Held {
+	now := int(math.Ceil(emptied.AtS * ticksPerS))
+	emptied.AtS = float64(now) / ticksPerS
 	if len(p.Ticks) == 0 || p.Ticks[len(p.Ticks)-1].At < now {
 		p.Ticks = append(p.Ticks, tick{At: now})
 	}
 	p.Ticks[len(p.Ticks)-1].Count++
 	p.Busy--
 	p.Last = slices.Insert(p.Last[:min(len(p.Last), mostNamed-1)], 0, emptied)
+	return emptied
 }
 
 func (d *draining) over() bool {
 	return d.Shed && !slices.ContainsFunc(d.Busy, func(bits byte) bool { return bits != 0 })
 }
 
-func (d *draining) describe() map[fleet.Pool]Closed {
-	pools := make(map[fleet.Pool]Closed, len(d.Pools))
+// describe brings a timeline up to date, so long after its command's start.
+func (d *draining) describe(t *Timeline, ageS float64) {
+	t.FollowedS, t.Closed = ageS, make(map[fleet.Pool]Closed, len(d.Pools))
 	for name, pool := range d.Pools {
 		done := 0
 		for _, t := range pool.Ticks {
@@ -153,7 +175,28 @@ func (d *draining) describe() map[fleet.Pool]Closed {
 			at := slices.IndexFunc(pool.Ticks, func(t tick) bool { n -= t.Count; return n <= 0 })
 			return float64(pool.Ticks[at].At) / ticksPerS
 		}
-		pools[name] = Closed{Progress: progressOf(done+pool.Busy, done, nthS), Reopened: pool.Reopened, Last: slices.Clone(pool.Last)}
+		named := min(len(pool.Last), max(2*mostNamed/len(d.Pools), 1)) // Every handover has these, for every command and pool.
+		t.Closed[name] = Closed{Progress: progressOf(done+pool.Busy, done, nthS), Reopened: pool.Reopened, Last: slices.Clone(pool.Last[:named])}
 	}
-	return pools
+	t.Busy = nil
+	keys := slices.Clone(d.Shares)
+	for slot, held := range d.holders {
+		if !d.Busy.has(slot) {
+			delete(d.holders, slot)
+			continue
+		}
+		keys = keys.with(held)
+		if len(t.Busy) < mostBusy || oldestFirst(held, t.Busy[mostBusy-1]) < 0 {
+			at, _ := slices.BinarySearchFunc(t.Busy, held, oldestFirst)
+			t.Busy = slices.Insert(t.Busy[:min(len(t.Busy), mostBusy-1)], at, held)
+		}
+	}
+	t.HeldBy = keys.largest()
+}
+
+func oldestFirst(a, b Held) int {
+	if *a.BeganS != *b.BeganS {
+		return cmp.Compare(*a.BeganS, *b.BeganS)
+	}
+	return cmp.Or(cmp.Compare(a.Machine, b.Machine), cmp.Compare(a.Instance, b.Instance))
 }

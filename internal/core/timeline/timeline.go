@@ -12,8 +12,8 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 )
 
-// mostNamed is how many of the last nodes or instances a phase names.
-const mostNamed = 5
+// A phase names its last mostNamed nodes or instances, and a timeline mostBusy of those that still have work.
+const mostNamed, mostBusy = 5, 10
 
 // Timeline is one command's. Its times are site seconds after From.
 type Timeline struct {
@@ -26,6 +26,11 @@ type Timeline struct {
 	Delivery
 	// Closed has each pool in which it closed an instance that had work.
 	Closed map[fleet.Pool]Closed `json:"closed,omitempty"`
+	// FollowedS is when those instances were last looked at. Busy names some that still had work then, the oldest answer first.
+	FollowedS float64 `json:"followed_s"`
+	Busy      []Held  `json:"busy,omitempty"`
+	// HeldBy has the API keys whose answers kept closed instances busy for longest past a cut's deadline.
+	HeldBy []Share `json:"held_by,omitempty"`
 	// Takeovers are the first few changes of the planning controller while it was in force.
 	Takeovers []Takeover `json:"takeovers,omitempty"`
 }
@@ -61,26 +66,40 @@ type Arrivals struct {
 
 // Arrival is when a node had a plan.
 type Arrival struct {
-	Node string  `json:"node"`
-	AtS  float64 `json:"at_s"`
+	Node string  `json:"node" cbor:"1,keyasint,omitempty"`
+	AtS  float64 `json:"at_s" cbor:"2,keyasint,omitempty"`
 }
 
 // Closed says when the instances that were closed while the site was shedding were empty. Last has the latest first.
 type Closed struct {
 	Progress
 	// Reopened more were opened again and given work, or were lost, before they were empty.
-	Reopened int       `json:"reopened"`
-	Last     []Emptied `json:"last,omitempty"`
+	Reopened int    `json:"reopened"`
+	Last     []Held `json:"last,omitempty"`
 }
 
-// Emptied is when an instance was reported empty, and the answer that had held it: its length, and when it began.
-// The answer is left out if it did not end as answers do.
-type Emptied struct {
-	Machine  string   `json:"machine"`
-	Instance string   `json:"instance"`
-	AtS      float64  `json:"at_s"`
-	Tokens   int      `json:"answer_tokens,omitempty"`
-	BeganS   *float64 `json:"answer_began_s,omitempty"`
+// Held is a closed instance, and the answer that had run longest on it. AtS is when the instance was reported empty or, if it
+// still has Answers, when those were reported. Nodes of 0.7.0 name no key or request.
+type Held struct {
+	Machine  string  `json:"machine" cbor:"1,keyasint,omitempty"`
+	Instance string  `json:"instance" cbor:"2,keyasint,omitempty"`
+	AtS      float64 `json:"at_s" cbor:"3,keyasint,omitempty"`
+	Answers  int     `json:"answers,omitempty" cbor:"4,keyasint,omitempty"`
+	// Slowdown is its engine's step time over its profile's.
+	Slowdown  float32  `json:"slowdown,omitempty" cbor:"5,keyasint,omitempty"`
+	APIKey    string   `json:"api_key,omitempty" cbor:"6,keyasint,omitempty"`
+	RequestID string   `json:"request_id,omitempty" cbor:"7,keyasint,omitempty"`
+	Tokens    int      `json:"answer_tokens,omitempty" cbor:"8,keyasint,omitempty"`
+	BeganS    *float64 `json:"answer_began_s,omitempty" cbor:"9,keyasint,omitempty"`
+}
+
+// Share is an API key's part in a slow cut: the closed instances that its answers held past the deadline, and the sum of
+// their seconds past it. Tokens is the length of the longest of those answers.
+type Share struct {
+	APIKey    string  `json:"api_key" cbor:"1,keyasint,omitempty"`
+	Instances int     `json:"instances" cbor:"2,keyasint,omitempty"`
+	OverS     float64 `json:"over_s" cbor:"3,keyasint,omitempty"`
+	Tokens    int     `json:"longest_answer_tokens" cbor:"4,keyasint,omitempty"`
 }
 
 // progressOf takes the time at which the nth was done, counted from 1.
@@ -115,7 +134,16 @@ func (t Timeline) delayed(byS float64) Timeline {
 			}
 		}
 	}
+	hold := func(instances []Held) []Held {
+		instances = slices.Clone(instances)
+		for i := range instances {
+			instances[i].AtS = at(instances[i].AtS)
+			move(&instances[i].BeganS)
+		}
+		return instances
+	}
 	move(&t.DurableS, &t.AcknowledgedS)
+	t.FollowedS, t.Busy = at(t.FollowedS), hold(t.Busy)
 	deliver(&t.Delivery)
 	t.Takeovers = slices.Clone(t.Takeovers)
 	for i := range t.Takeovers {
@@ -125,11 +153,7 @@ func (t Timeline) delayed(byS float64) Timeline {
 	pools := map[fleet.Pool]Closed{}
 	for pool, c := range t.Closed {
 		move(&c.HalfS, &c.P90S, &c.AllS)
-		c.Last = slices.Clone(c.Last)
-		for i := range c.Last {
-			c.Last[i].AtS = at(c.Last[i].AtS)
-			move(&c.Last[i].BeganS)
-		}
+		c.Last = hold(c.Last)
 		pools[pool] = c
 	}
 	t.Closed = pools

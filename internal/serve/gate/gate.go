@@ -170,10 +170,11 @@ func (g *Gate) declare() {
 
 // Report gives each instance's state, and what happened on it since the last call.
 func (g *Gate) Report(nowS float64) []report.Instance {
-	states, host := make([]report.Instance, len(g.instances)), g.unnamedHost()
+	states, host, view := make([]report.Instance, len(g.instances)), g.unnamedHost(), g.view()
 	for index, in := range g.instances {
 		in.mu.Lock()
 		states[index] = in.account.Report(nowS)
+		states[index].Holder = in.holder(nowS, view, &states[index])
 		states[index].Host, states[index].MayShare = host, !g.named(index) && !in.group.exclusive
 		states[index].Hung, states[index].Untested = in.mayBeBusy(), in.proved.Load().pending()
 		if !in.state.Up() && in.tries.Load() > 0 { // its proofs draw power, and no scrape need have seen them

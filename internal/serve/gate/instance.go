@@ -17,6 +17,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	core "github.com/ebbgate/ebbgate/internal/core/run"
+	"github.com/ebbgate/ebbgate/internal/core/timeline"
 	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/upstream"
 	"github.com/ebbgate/ebbgate/profiles"
@@ -72,6 +73,7 @@ type instance struct {
 	fetches             fetches
 	past                past
 	offers              offers
+	teller              timeline.Teller
 	// weights is the engine's own word on them. Only probes write it, so they read it without mu.
 	weights, firstWeights string
 	// tried is set once a try of its isolation has ended, in any way.

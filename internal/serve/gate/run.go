@@ -38,7 +38,8 @@ type run struct {
 	// shortages is its instance's count of them when it was reserved.
 	shortages int
 	// state is guarded by the instance's mutex.
-	state core.Run
+	state  core.Run
+	origin origin
 	// From the commit, fetch is set if a prefill worker is to read the prompt, and context if this is that worker's run.
 	fetch   *fetch
 	context *heldContext
@@ -96,6 +97,7 @@ func (r *run) start(stream *gatelink.Stream, commit *gatelink.Commit) (_ *reader
 			work.VectorBytes = request.ReplyBytes()
 		}
 		r.step(func(now core.Now) {
+			r.origin = origin{commit.Owner, commit.RequestID, now.S}
 			if r.in.state.Commit(now, &r.state, work); r.state.State() == core.Awaiting {
 				atWorker := core.Work{MayPause: request.Constrained, Media: work.Media, Silences: work.Silences}
 				r.fetch = &fetch{run: r, router: rd, work: atWorker, streamsOne: request.Stream && request.Choices == 1}

@@ -79,6 +79,8 @@ type Commit struct {
 	EventIDs bool `cbor:",omitempty"`
 	// Namespace keeps the names that the request gives its engine apart from other senders'.
 	Namespace chat.Namespace `cbor:",omitempty"`
+	// Owner is the name of its API key. It goes to this site's gates, and never to a peer.
+	Owner string `cbor:",omitempty"`
 }
 
 // Events is a piece of an answer, ready for the client. Its slices are valid only while it is being taken.

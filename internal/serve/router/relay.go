@@ -23,8 +23,10 @@ func (c *call) relay(a *action.Relay) event.Event {
 	defer c.charge.piece.Set(0) // the link may break inside one
 	defer context.AfterFunc(c.ctx, to.stream.Close)()
 	if a.Commit {
+		commit := c.commit(a.Silences)
+		commit.Owner = c.apiKey.Name
 		// The commit may have arrived even if sending fails. Either way Follow finds out.
-		_ = to.stream.Commit(c.commit(a.Silences))
+		_ = to.stream.Commit(commit)
 	} else {
 		c.rt.metrics.attaches.Inc()
 	}

@@ -150,7 +150,7 @@ export async function getSession() {
 }
 
 /** @returns {Promise<Status>} */
-export const getStatus = () => call("GET", "v1/status");
+export const getStatus = () => call("GET", "v1/status?brief=true");
 
 /** @returns {Promise<Fleet>} */
 export const getFleet = () => call("GET", "v1/fleet");
@@ -158,8 +158,11 @@ export const getFleet = () => call("GET", "v1/fleet");
 /** @returns {Promise<Roster>} */
 export const getRoster = () => call("GET", "v1/dashboard/roster");
 
-/** @type {(windowS: number, past: number) => Promise<Live>} */
-export const getLive = (windowS, past) => call("GET", `v1/dashboard/live?window_s=${windowS}&past=${past}`);
+/** @type {(past: number) => Promise<Live>} */
+export const getLive = (past) => call("GET", `v1/dashboard/live?past=${past}`);
+
+/** @type {(windowS: number) => Promise<SiteHistory>} */
+export const getHistory = (windowS) => call("GET", `v1/dashboard/history?window_s=${windowS}`);
 
 /** @type {(form: string) => Promise<Draft>} */
 export const getDraft = (form) => call("GET", `v1/dashboard/draft?${form}`);

@@ -1,4 +1,4 @@
-// Calling or scheduling a cut. The leader reads the form, as the command line would, and what it read is what is confirmed and sent.
+// Giving a cut or a ceiling, now or for later. The leader reads the form, as the command line would, and what it read is what is confirmed and sent.
 
 import { curtail, getCommand, getDraft, problemOf } from "./api.js";
 import { confirm } from "./confirm.js";
@@ -10,7 +10,7 @@ const dialog = control("call-dialog", HTMLDialogElement);
 const form = control("call-form", HTMLFormElement);
 const when = control("when", HTMLSelectElement);
 const replaces = control("replaces", HTMLSelectElement);
-const fields = ["area", "cut", "hold", "at", "replaces", "note"];
+const fields = ["area", "feed", "cut", "hold", "at", "replaces", "note"];
 // A forecast is asked for more than twice a second.
 const staleMs = 2500;
 
@@ -20,8 +20,11 @@ function field(id) {
   return element instanceof HTMLSelectElement ? element : control(id, HTMLInputElement);
 }
 
-/** The form as a query, character for character. */
-const typed = () => String(new URLSearchParams(fields.filter((id) => !field(id).disabled).map((id) => [id, field(id).value])));
+/** The form as a query, character for character. The size goes by its kind, so that no release can take a ceiling for a cut. */
+function typed() {
+  const given = fields.filter((id) => !field(id).disabled);
+  return String(new URLSearchParams(given.map((id) => [id === "cut" ? field("kind").value : id, field(id).value])));
+}
 
 /** @param {Preview} preview */
 function verdict(preview) {
@@ -58,11 +61,16 @@ function division(parts, warning, held) {
 const allowedKW = ({ limit_kw, cut_kw, baseline }) => limit_kw ?? (baseline?.kw ?? 0) - (cut_kw ?? 0);
 
 /**
- * The open commands that a cut can replace. A cut neither replaces a feed's ceiling nor is measured against one,
- * and only the site that took a call can replace it.
+ * Whether a command is on the form's feed or, like the form's, on none. No other is replaced by it, or measured against it.
+ * @param {Command} command
+ */
+const onSameFeed = ({ feed = "" }) => feed === field("feed").value;
+
+/**
+ * The open commands that the form's can replace. Only the site that took a call can replace it.
  * @param {string} area empty for this site alone
  */
-const replaceable = (area) => openCommands().filter((c) => (area ? c.parts && !c.origin && c.area === area : !c.parts && !c.feed));
+const replaceable = (area) => openCommands().filter((c) => (area ? c.parts && !c.origin && c.area === area : !c.parts && onSameFeed(c)));
 
 /** The command that the form replaces, if that is still open. */
 const chosen = () => replaceable(field("area").value).find(({ id }) => id === replaces.value);
@@ -78,15 +86,8 @@ export class CallForm {
   #confirming = make("div", "preview");
 
   constructor() {
-    byId("call").onclick = () => {
-      form.reset();
-      this.#judged.clear();
-      this.#listOpen();
-      this.#showWhen();
-      this.#readAt = Date.now();
-      this.#show({ problems: {} });
-      dialog.showModal();
-    };
+    byId("call").onclick = () => this.open("cut");
+    byId("ceiling").onclick = () => this.open("ceiling");
     byId("call-cancel").onclick = () => dialog.close();
     when.onchange = () => this.#showWhen();
     form.oninput = () => this.#forecast();
@@ -95,6 +96,29 @@ export class CallForm {
       event.preventDefault();
       this.#review();
     };
+  }
+
+  /**
+   * @param {"cut" | "ceiling"} kind
+   * @param {string} [feed]
+   */
+  open(kind, feed = "") {
+    form.reset();
+    field("kind").value = form.dataset.kind = kind;
+    const isCut = kind === "cut";
+    fill(byId("call-title"), isCut ? "Call a cut" : "Set a ceiling");
+    fill(byId("cut-label"), isCut ? "Cut below the baseline" : "The most that it may draw");
+    const feeds = isCut ? [] : (this.#status?.feeds?.map(({ name }) => name) ?? []);
+    // A feed that was picked stays on offer, so that the ceiling can never turn into one on the whole site.
+    const options = [...new Set([...feeds, feed])].filter(Boolean).map((name) => new Option(`The feed ${name}`, name));
+    field("feed").replaceChildren(new Option("The whole site", ""), ...options);
+    [field("feed").value, byId("feed-label").hidden] = [feed, options.length === 0];
+    this.#judged.clear();
+    this.#listOpen();
+    this.#showWhen();
+    this.#readAt = Date.now();
+    this.#show({ problems: {} });
+    dialog.showModal();
   }
 
   /** Follows a new list of commands. */
@@ -162,6 +186,7 @@ export class CallForm {
     const status = this.#status;
     const outage = this.#outage();
     if (outage || !status) return outage ?? [];
+    if (preview.cut_kw === 0) return [make("p", "good", "This holds nothing back yet."), row("Site power", kilowatts(status.power_kw))];
     const ifNow = when.value === "later" ? [make("p", "quiet", "This is the forecast if it were called now.")] : [];
     const [fromKW, toKW] = [
       status.state === "normal" ? preview.baseline_kw : status.power_kw,
@@ -199,15 +224,36 @@ export class CallForm {
     ];
   }
 
-  /** @param {Pick<Draft, "problems" | "preview" | "parts" | "warning" | "held">} draft */
-  #show({ problems, preview, parts, warning, held }) {
+  /**
+   * A feed has no forecast, so this sets the ceiling beside its present figures.
+   * @param {number | undefined} limitKW
+   * @param {string} [warning]
+   */
+  #describeFeed(limitKW, warning) {
+    const feed = this.#status?.feeds?.find(({ name }) => name === field("feed").value);
+    if (!feed) return this.#outage() ?? [];
+    const lines = [
+      row(feed.estimated ? "Its power, estimated" : "Its power", kilowatts(feed.power_kw)),
+      row("With no work", kilowatts(feed.idle_kw)),
+    ];
+    for (const limit of this.#status?.limits ?? []) if (limit.feed === feed.name) lines.push(row(limit.name, kilowatts(limit.limit_kw)));
+    if (warning) return [make("p", "error", sentence(warning)), ...lines];
+    const falls = limitKW !== undefined && limitKW < feed.power_kw;
+    return falls ? [make("p", "warn", `It must fall by ${kilowatts(feed.power_kw - limitKW)}, as its answers end.`), ...lines] : lines;
+  }
+
+  /** @param {Pick<Draft, "problems" | "preview" | "parts" | "warning" | "held" | "limit_kw">} draft */
+  #show({ problems, preview, parts, warning, held, limit_kw }) {
     for (const id of fields) {
       const problem = this.#judged.has(id) && problems[id];
       field(id).ariaInvalid = String(Boolean(problem));
       fill(byId(`${id}-problem`), problem ? sentence(problem) : "");
     }
     if (parts) return this.#showForecast(() => division(parts, warning, held));
-    const hint = `Enter a cut to see its forecast. ${kilowatts(this.#status?.available_kw ?? 0)} is on offer.`;
+    if (field("feed").value) return this.#showForecast(() => this.#describeFeed(limit_kw, warning));
+    const { available_kw = 0, power_kw = 0 } = this.#status ?? {};
+    const draws = field("kind").value === "ceiling" ? ` The site draws ${kilowatts(power_kw)}.` : "";
+    const hint = `Enter a ${field("kind").value} to see its forecast.${draws} ${kilowatts(available_kw)} is on offer.`;
     this.#showForecast(() => (preview ? this.#describe(preview, warning) : (this.#outage() ?? [make("p", "quiet", hint)])));
   }
 
@@ -235,12 +281,12 @@ export class CallForm {
     const draft = await this.#read();
     if (!draft || !dialog.open) return;
     const { request, preview, parts, problems, situation } = draft;
-    if (!request || !(preview || parts)) return field(fields.find((id) => problems[id]) ?? "cut").focus();
+    if (!request || !(preview || parts || request.feed)) return field(fields.find((id) => problems[id]) ?? "cut").focus();
     dialog.close();
     const what = `${asked(request)} for ${span(request.for_s)}`;
     confirm({
       title: `${request.start_at ? "Schedule" : "Start"} a ${what}?`,
-      verb: request.start_at ? "Schedule the cut" : "Start the cut",
+      verb: `${request.start_at ? "Schedule" : "Start"} the ${field("kind").value}`,
       subject: `The ${what} (${request.id})`,
       body: [...this.#consequences(request, parts), this.#confirming],
       reviewed: { situation, before: request.start_at },
@@ -266,8 +312,9 @@ export class CallForm {
       lines.push(make("p", "warn", `It replaces the ${ended ? named(ended) : replaces}, even if it is weaker or shorter.${until}`));
     }
     if (ended) lines.push(...goesOnElsewhere(ended));
-    const others = staying({ area, parts }, ended).filter(({ feed }) => !feed);
-    if (others.length > 0) lines.push(make("p", "", `${leaves(others)} Cuts do not add up: the deepest binds.`));
+    const others = staying({ area, parts }, ended).filter(onSameFeed);
+    const rule = field("kind").value === "cut" ? "Cuts do not add up: the deepest binds." : "The one that allows the least power binds.";
+    if (others.length > 0) lines.push(make("p", "", `${leaves(others)} ${rule}`));
     return note ? [...lines, make("p", "note", note)] : lines;
   }
 }

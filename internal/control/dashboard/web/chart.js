@@ -1,41 +1,17 @@
-// The power chart: the recent past to the left of now, and the forecast to the right.
+// The charts of power and of the offer: the past to the left of now, and the forecast to the right.
 
-import { byId, explain, remPx } from "./dom.js";
-import { countdown, figure, kilowatts } from "./format.js";
+import { getHistory } from "./api.js";
+import { byId, control } from "./dom.js";
+import { fine, kilowatts, span, utc } from "./format.js";
+import { Plot } from "./plot.js";
 
-// The chart is drawn for text of this size, and scaled with the page's.
-const textPx = 14;
-const margin = { top: 24, right: 8, bottom: 22, left: 52 };
 // Points come each second. A longer gap is a time without a leader, and is drawn as one.
 const gapS = 4;
+// The history is asked for again when it has moved by about a pixel, but not more often than it gains a point.
+const renewalsPerWindow = 900;
 
+/** @typedef {import("./plot.js").Line} Line */
 /** @typedef {[atS: number, kw: number | undefined]} Sample */
-
-/**
- * @param {string} tag
- * @param {Record<string, string | number>} attributes
- * @param {string} [text]
- */
-function shape(tag, attributes, text = "") {
-  const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
-  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, String(value));
-  element.textContent = text;
-  return element;
-}
-
-/**
- * Round limits around the values, and the step between grid lines.
- * @param {number[]} values
- */
-function powerAxis(values) {
-  const [least, most] = [Math.min(...values), Math.max(...values)];
-  // A floor on the range keeps noise from filling the chart.
-  const pad = Math.max((most - least) * 0.06, most * 0.015, 0.5);
-  const rough = (most - least + 2 * pad) / 6;
-  const decade = 10 ** Math.floor(Math.log10(rough));
-  const step = decade * ([1, 2, 5].find((times) => times * decade >= rough) ?? 10);
-  return { low: Math.max(Math.floor((least - pad) / step), 0) * step, high: Math.ceil((most + pad) / step) * step, step };
-}
 
 /**
  * Splits samples wherever one is missing.
@@ -43,7 +19,7 @@ function powerAxis(values) {
  * @param {number} [longestGapS]
  */
 function runs(samples, longestGapS = gapS) {
-  /** @type {[number, number][][]} */
+  /** @type {Line[]} */
   const found = [];
   let lastS = Number.NaN;
   for (const [atS, kw] of samples) {
@@ -56,134 +32,127 @@ function runs(samples, longestGapS = gapS) {
   return found;
 }
 
+/**
+ * The outlines of the spaces between two sets of lines.
+ * @type {(tops: Line[], bottoms: Line[]) => Line[]}
+ */
+const between = (tops, bottoms) => tops.map((top, i) => [...top, ...(bottoms[i] ?? []).toReversed()]);
+
+/** @type {(kw: number | undefined, fromS: number, toS: number) => Line[]} */
+const level = (kw, fromS, toS) => (kw ? [[fromS, toS].map((atS) => [atS, kw])] : []);
+
+/**
+ * Leaves out a ceiling that is so far above the site's power that it would flatten the chart.
+ * @type {(limitKW: number | undefined, powerKW: number) => number | undefined}
+ */
+const inView = (limitKW, powerKW) => (limitKW && limitKW <= 2 * powerKW ? limitKW : undefined);
+
 export class Chart {
-  #box = byId("chart");
-  /** @type {Point[]} */
-  #history = [];
-  #fromS = 0;
-  #toS = 0;
-  #axis = { low: 0, high: 1, step: 1 };
-  #width = 0;
-  #height = 0;
+  #window = control("window", HTMLSelectElement);
+  #power = new Plot("chart", "kW", (atS, withinS) => this.#describe(atS, withinS));
+  #offer = new Plot("offer-chart", "kW on offer", (atS, withinS) => this.#describe(atS, withinS));
+  /** @type {(SiteHistory & {windowS: number, askedAt: number}) | undefined} */
+  #history;
+  /** The history as it was last drawn, with its times counted from #now. */
+  #points = /** @type {Point[]} */ ([]);
+  #spans = /** @type {Span[]} */ ([]);
+  #now = "";
 
-  constructor() {
-    explain(this.#box, (x) => this.#describe((x * textPx) / remPx()));
-  }
-
-  /** @param {number} atS */
-  #x(atS) {
-    return margin.left + ((atS - this.#fromS) / (this.#toS - this.#fromS)) * (this.#width - margin.left - margin.right);
-  }
-
-  /** @param {number} kw */
-  #y(kw) {
-    const { low, high } = this.#axis;
-    return margin.top + ((high - kw) / (high - low)) * (this.#height - margin.top - margin.bottom);
-  }
-
-  /**
-   * @param {string} className
-   * @param {[number, number][][]} lines
-   */
-  #path(className, lines) {
-    const trace = (/** @type {[number, number][]} */ line) =>
-      line.map(([atS, kw]) => `${this.#x(atS).toFixed(1)} ${this.#y(kw).toFixed(1)}`);
-    return shape("path", { class: className, d: lines.map((line) => `M${trace(line).join("L")}`).join("") });
+  /** Asks for the history, if that is due. */
+  async renew() {
+    const [windowS, askedAt, last] = [Number(this.#window.value), performance.now(), this.#history];
+    const dueMs = last?.windowS === windowS ? 1000 * Math.min(Math.max(windowS / renewalsPerWindow / last.clock_scale, 0.7), 10) : 0;
+    if (askedAt >= (last?.askedAt ?? 0) + dueMs) this.#history = { ...(await getHistory(windowS)), windowS, askedAt };
   }
 
   /**
    * @param {Status} status
-   * @param {Point[]} history
-   * @param {number} windowS
    * @param {number} leftS until the command in force ends
    */
-  draw(status, history, windowS, leftS) {
-    const commanded = status.state !== "normal";
-    const allowedKW = status.baseline_kw - status.target_kw;
-    const limitKW = commanded && status.state !== "releasing" && allowedKW > 0 ? allowedKW : undefined;
-    const now = { at_s: 0, power_kw: status.power_kw, baseline_kw: commanded ? status.baseline_kw : undefined, limit_kw: limitKW };
-    this.#history = [...history.filter((point) => point.at_s < 0), now];
-    [this.#fromS, this.#toS] = [-windowS, windowS > 120 ? 60 : 30];
-    [this.#width, this.#height] = [(this.#box.clientWidth * textPx) / remPx(), (this.#box.clientHeight * textPx) / remPx()];
-    this.#box.firstElementChild?.setAttribute("viewBox", `0 0 ${this.#width} ${this.#height}`);
+  draw(status, leftS) {
+    if (!this.#history) return;
+    const { points, spans, at, clock_scale, windowS } = this.#history;
+    const sinceS = ((Date.parse(status.at) - Date.parse(at)) / 1000) * clock_scale;
+    /** @type {<T extends {at_s: number}>(items: T[]) => T[]} */
+    const untilNow = (items) => items.map((item) => ({ ...item, at_s: item.at_s - sinceS })).filter(({ at_s }) => at_s < 0);
+    [this.#points, this.#spans, this.#now] = [untilNow(points), untilNow(spans), status.at];
+    const summed = windowS > 900;
+    byId("power-card").classList.toggle("summed", summed);
+    const toS = summed ? windowS / 50 : windowS > 120 ? 60 : 30;
+    const [power, offer] = summed ? this.#spanPaths(this.#history.span_s) : this.#pointPaths(status, toS, leftS);
+    this.#power.draw(-windowS, toS, power, status.power_kw);
+    this.#offer.draw(-windowS, toS, { commitment: level(status.commitment_kw, -windowS, toS), ...offer }, status.available_kw);
+  }
 
-    /** @type {(field: keyof Point) => Sample[]} */
-    const past = (field) => this.#history.map((point) => [point.at_s, point[field]]);
-    /** @type {(kw: number | undefined, untilS: number) => [number, number][][]} */
-    const ahead = (kw, untilS) =>
-      runs(
-        [
-          [0, kw],
-          [Math.min(untilS, this.#toS), kw],
-        ],
-        Number.POSITIVE_INFINITY,
-      );
-    const forecast = status.forecast.filter((point) => point.in_s > 0 && point.in_s <= this.#toS);
-    const lines = {
-      baseline: [...runs(past("baseline_kw")), ...ahead(status.baseline_kw, this.#toS)],
-      limit: [...runs(past("limit_kw")), ...ahead(limitKW, leftS)],
-      meter: runs(past("meter_kw")).flatMap((run) => run.map((point) => [point, point])),
-      forecast: runs(
-        [[0, status.power_kw], ...forecast.map((point) => /** @type {Sample} */ ([point.in_s, point.kw]))],
-        Number.POSITIVE_INFINITY,
+  /**
+   * @param {Status} status
+   * @param {number} toS
+   * @param {number} leftS
+   * @returns {[power: Record<string, Line[]>, offer: Record<string, Line[]>]}
+   */
+  #pointPaths(status, toS, leftS) {
+    const { state, power_kw, available_kw, baseline_kw } = status;
+    const allowedKW = baseline_kw - status.target_kw;
+    const limit_kw = state !== "normal" && state !== "releasing" && allowedKW > 0 ? allowedKW : undefined;
+    this.#points.push({ at_s: 0, power_kw, offer_kw: available_kw, baseline_kw: state === "normal" ? undefined : baseline_kw, limit_kw });
+    /** @type {(pick: (point: Point) => number | undefined) => Line[]} */
+    const past = (pick) => runs(this.#points.map((point) => [point.at_s, pick(point)]));
+    const baselines = past((point) => point.baseline_kw);
+    const forecast = status.forecast.filter((point) => point.in_s > 0 && point.in_s <= toS);
+    const power = {
+      shed: between(
+        baselines,
+        past((point) => point.baseline_kw && Math.min(point.power_kw, point.baseline_kw)),
       ),
-      estimate: runs(past("power_kw")),
+      baseline: [...baselines, ...level(baseline_kw, 0, toS)],
+      limit: [...past((point) => inView(point.limit_kw, point.power_kw)), ...level(inView(limit_kw, power_kw), 0, Math.min(leftS, toS))],
+      meter: past((point) => point.meter_kw).flatMap((run) => run.map((point) => [point, point])),
+      forecast: [/** @type {Line} */ ([[0, power_kw], ...forecast.map((point) => [point.in_s, point.kw])])],
+      estimate: past((point) => point.power_kw),
     };
-    this.#axis = powerAxis(Object.values(lines).flatMap((line) => line.flat().map(([, kw]) => kw)));
-    this.#box.firstElementChild?.replaceChildren(
-      ...this.#frame(),
-      this.#path("shed", this.#shedAreas()),
-      ...Object.entries(lines).map(([className, line]) => this.#path(className, line)),
-      shape("circle", { cx: this.#x(0), cy: this.#y(status.power_kw), r: 5 }),
-    );
+    return [power, { offer: past((point) => point.offer_kw) }];
   }
 
-  /** The outlines of the space between the baseline and the power drawn. */
-  #shedAreas() {
-    const baselines = runs(this.#history.map((point) => [point.at_s, point.baseline_kw]));
-    const powers = runs(this.#history.map((point) => [point.at_s, point.baseline_kw && Math.min(point.power_kw, point.baseline_kw)]));
-    return baselines.map((top, i) => [...top, ...(powers[i] ?? []).reverse()]);
-  }
-
-  #frame() {
-    const { low, high, step } = this.#axis;
-    const parts = [
-      this.#path("future", [
-        [
-          [0, low],
-          [0, high],
-          [this.#toS, high],
-          [this.#toS, low],
-        ],
-      ]),
-      shape("text", { x: margin.left - 8, y: 9, "text-anchor": "end" }, "kW"),
-    ];
-    for (let kw = low; kw < high + step / 2; kw += step) {
-      parts.push(
-        this.#path("grid", [
-          [
-            [this.#fromS, kw],
-            [this.#toS, kw],
-          ],
-        ]),
-        shape("text", { x: margin.left - 8, y: this.#y(kw) + 4, "text-anchor": "end" }, figure(kw, step < 1 ? 1 : 0)),
+  /**
+   * @param {number} spanS
+   * @returns {[power: Record<string, Line[]>, offer: Record<string, Line[]>]}
+   */
+  #spanPaths(spanS) {
+    /** @type {(pick: (span: Span) => number | undefined) => Line[]} */
+    const steps = (pick) =>
+      runs(
+        this.#spans.flatMap((one) => [one.at_s, Math.min(one.at_s + spanS, 0)].map((atS) => /** @type {Sample} */ ([atS, pick(one)]))),
+        spanS + gapS,
       );
-    }
-    const stepS = [15, 30, 60, 180, 300].find((seconds) => this.#x(seconds) - this.#x(0) >= 70) ?? 900;
-    for (let atS = Math.ceil(this.#fromS / stepS) * stepS; atS < this.#toS; atS += stepS) {
-      const label = atS === 0 ? "now" : `${atS < 0 ? "−" : "+"}${countdown(Math.abs(atS))}`;
-      parts.push(shape("text", { x: this.#x(atS), y: this.#height - 4, "text-anchor": "middle" }, label));
-    }
-    return parts;
+    /** @type {(field: "power" | "offer", bound: keyof Extent) => Line[]} */
+    const of = (field, bound) => steps((one) => one[field][bound]);
+    /** @param {"power" | "offer"} field */
+    const range = (field) => between(of(field, "high_kw"), of(field, "low_kw"));
+    return [
+      { range: range("power"), limit: steps((one) => inView(one.limit_kw, one.power.high_kw)), estimate: of("power", "mean_kw") },
+      { range: range("offer"), offer: of("offer", "mean_kw") },
+    ];
   }
 
-  /** @param {number} x */
-  #describe(x) {
-    const away = (/** @type {Point} */ point) => Math.abs(this.#x(point.at_s) - x);
-    const [nearest] = this.#history.toSorted((a, b) => away(a) - away(b));
-    if (!nearest || away(nearest) > 20) return "";
-    const figures = { Estimate: nearest.power_kw, Meter: nearest.meter_kw, Baseline: nearest.baseline_kw, Target: nearest.limit_kw };
-    const lines = Object.entries(figures).flatMap(([label, kw]) => (kw === undefined ? [] : `${label} ${kilowatts(kw)}`));
-    return [`${countdown(-nearest.at_s)} ago`, ...lines].join("\n");
+  /**
+   * @param {number} atS
+   * @param {number} withinS
+   */
+  #describe(atS, withinS) {
+    const { span_s = 0, clock_scale = 1 } = this.#history ?? {};
+    const away = (/** @type {Point | Span} */ item) => Math.abs(item.at_s + ("power" in item ? span_s / 2 : 0) - atS);
+    const [nearest] = [...this.#points, ...this.#spans].sort((a, b) => away(a) - away(b));
+    if (!nearest || away(nearest) > Math.max(withinS, "power" in nearest ? span_s / 2 : 0)) return "";
+    const when = utc(new Date(Date.parse(this.#now) + (1000 * nearest.at_s) / clock_scale).toISOString(), this.#now);
+    /** @type {(figures: Record<string, number | undefined>) => string[]} */
+    const lines = (figures) => Object.entries(figures).flatMap(([label, kw]) => (kw === undefined ? [] : `${label} ${kilowatts(kw)}`));
+    if (!("power" in nearest)) {
+      const { power_kw, meter_kw, baseline_kw, limit_kw, offer_kw } = nearest;
+      const figures = { Estimate: power_kw, Meter: meter_kw, Baseline: baseline_kw, Target: limit_kw, "On offer": offer_kw };
+      return [when, ...lines(figures)].join("\n");
+    }
+    const range = (/** @type {Extent} */ { low_kw, mean_kw, high_kw }) => `${kilowatts(mean_kw)} (${fine(low_kw)} to ${fine(high_kw)})`;
+    const ranges = [`Power ${range(nearest.power)}`, `On offer ${range(nearest.offer)}`];
+    return [`${span(span_s)} from ${when}`, ...ranges, ...lines({ Target: nearest.limit_kw })].join("\n");
   }
 }

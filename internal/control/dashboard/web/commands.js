@@ -2,12 +2,14 @@
 
 import { getReport, problemOf, release } from "./api.js";
 import { confirm, tell } from "./confirm.js";
-import { byId, fill, make } from "./dom.js";
+import { arrange, byId, fill, make } from "./dom.js";
 import { endOf, fate, goesOnElsewhere, inForce, leaves, secondsLeft, staying } from "./effects.js";
 import { asked, countdown, figure, fullName, pending, sentence, span, upperFirst, utc } from "./format.js";
 import { bindingLimits } from "./panels.js";
+import { openTimeline } from "./timeline.js";
 
 const pastPage = 10;
+const openShown = 25;
 // command.MaxCommands
 const mostPast = 2000;
 
@@ -41,8 +43,9 @@ class Row {
   text = make("div", "");
   report = make("button", "report", "Report");
   areaReport = make("button", "area-report", "Area's report");
+  timeline = make("button", "timeline", "Timeline");
   end = make("button", "end");
-  element = make("li", "", this.text, make("div", "actions", this.report, this.areaReport, this.end));
+  element = make("li", "", this.text, make("div", "actions", this.report, this.areaReport, this.timeline, this.end));
 
   /**
    * @param {Command} command
@@ -73,6 +76,8 @@ class Row {
     [this.end.hidden, this.end.ariaLabel] = [!mayEnd, `${verb} ${id}`];
     [this.report.hidden, this.report.ariaLabel] = [!command.started_at || Boolean(command.feed), `Report of ${id}`];
     this.report.onclick = () => openReport(id);
+    [this.timeline.hidden, this.timeline.ariaLabel] = [this.report.hidden || Boolean(command.parts), `Timeline of ${id}`];
+    this.timeline.onclick = () => openTimeline(command);
     const call = command.origin?.id ?? "";
     [this.areaReport.hidden, this.areaReport.ariaLabel] = [!call || !command.started_at, `Report of ${call} at every site`];
     this.areaReport.onclick = () => openReport(`${call}@${command.origin?.giver}`);
@@ -83,8 +88,12 @@ export class CommandList {
   pastShown = pastPage;
   /** @type {Map<string, Row>} */
   #rows = new Map();
+  #allOpen = false;
 
   constructor() {
+    byId("all-open").onclick = () => {
+      this.#allOpen = !this.#allOpen;
+    };
     byId("older").onclick = () => {
       this.pastShown = Math.min(4 * this.pastShown, mostPast);
     };
@@ -110,7 +119,15 @@ export class CommandList {
     const { open, past, older } = live;
     byId("commands").classList.remove("unlisted");
     const active = open.filter((command) => command.outcome === "active");
-    const groups = { active, scheduled: open.filter((command) => !active.includes(command)), past };
+    active.sort((a, b) => Number(Boolean(a.feed)) - Number(Boolean(b.feed)));
+    const scheduled = open.filter((command) => command.outcome !== "active");
+    const shown = this.#allOpen ? open.length : openShown;
+    const groups = { active: active.slice(0, shown), scheduled: scheduled.slice(0, shown), past };
+    byId("all-open").hidden = Math.max(active.length, scheduled.length) <= openShown;
+    fill(
+      byId("all-open"),
+      this.#allOpen ? "Show fewer" : `Show all ${figure(active.length)} in force and ${figure(scheduled.length)} scheduled`,
+    );
     const [earlier, focused] = [this.#rows, document.activeElement];
     this.#rows = new Map();
     for (const [name, commands] of Object.entries(groups)) {
@@ -121,10 +138,7 @@ export class CommandList {
         row.end.onclick = () => confirmEnd(command, live, status.at);
         return row.element;
       });
-      const list = byId(name);
-      if (elements.length !== list.children.length || elements.some((element, i) => element !== list.children[i])) {
-        list.replaceChildren(...elements);
-      }
+      arrange(byId(name), elements);
     }
     if (focused instanceof HTMLElement && focused !== document.activeElement) focused.focus({ preventScroll: true });
     byId("older").hidden = older === 0;

@@ -43,6 +43,28 @@ export function fill(element, ...children) {
 }
 
 /**
+ * Gives a list these children, and keeps the focus on any that stay.
+ * @param {HTMLElement} list
+ * @param {HTMLElement[]} children
+ */
+export function arrange(list, children) {
+  if (children.length === list.children.length && children.every((child, i) => child === list.children[i])) return;
+  const focused = document.activeElement;
+  list.replaceChildren(...children);
+  if (focused instanceof HTMLElement && focused !== document.activeElement) focused.focus({ preventScroll: true });
+}
+
+/**
+ * @param {string[]} heads
+ * @param {HTMLElement[][]} rows
+ */
+export const table = (heads, rows) =>
+  make("table", "", make("tr", "", ...heads.map((head) => make("th", "", head))), ...rows.map((cells) => make("tr", "", ...cells)));
+
+/** @type {(text: string, tone?: string) => HTMLElement} */
+export const cell = (text, tone = "") => make("td", tone, text);
+
+/**
  * Greys the cards whose figures come from a source, and says why.
  * @param {string} source a card's data-from
  * @param {string} why empty if they are live

@@ -112,7 +112,12 @@ const same = (one, other) => fullName(one, listed.site) === fullName(other, list
  * A sentence that names the commands that stay, or nothing.
  * @param {Command[]} commands
  */
-export const leaves = (commands) => (commands.length > 0 ? `It leaves in force the ${commands.map(named).join(" and the ")}.` : "");
+export function leaves(commands) {
+  const shown = 5;
+  const more = commands.length > shown ? `, and ${commands.length - shown} more` : "";
+  const siteFirst = commands.toSorted((a, b) => Number(Boolean(a.feed)) - Number(Boolean(b.feed)));
+  return commands.length > 0 ? `It leaves in force the ${siteFirst.slice(0, shown).map(named).join(" and the ")}${more}.` : "";
+}
 
 /**
  * The sites of a call that cannot be told of its end now.

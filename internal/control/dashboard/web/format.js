@@ -1,12 +1,15 @@
 // Figures as an operator reads them. The locale is fixed: 1,200 must not read as 1.2 on the next desk.
 
+// Making a format takes far longer than using one.
+const formats = [0, 1, 2].map((digits) => new Intl.NumberFormat("en-US", { minimumFractionDigits: digits, maximumFractionDigits: digits }));
+
 /**
  * @param {number} value
- * @param {number} [decimals]
+ * @param {0 | 1 | 2} [decimals]
  */
 export function figure(value, decimals = 0) {
   const rounded = Number(value.toFixed(decimals)) || 0; // never "-0"
-  return rounded.toLocaleString("en-US", { minimumFractionDigits: decimals, maximumFractionDigits: decimals });
+  return formats[decimals]?.format(rounded) ?? "";
 }
 
 /** @param {number} value */
@@ -79,6 +82,17 @@ export const named = (command) => `${asked(command)} by ${command.by} (${command
 
 /** @param {string[]} names as a, b and c */
 export const together = (names) => new Intl.ListFormat("en-GB").format(names);
+
+/**
+ * The first few names, and how many more there are.
+ * @param {string[]} names
+ * @param {number} shown
+ * @param {number} [count] if names does not have them all
+ */
+export function some(names, shown, count = names.length) {
+  const first = names.slice(0, shown);
+  return `${first.join(", ")}${count > first.length ? ` and ${figure(count - first.length)} more` : ""}`;
+}
 
 /**
  * Whether a site's part of a cut is too small to show. Such a part still holds the site to its baseline.

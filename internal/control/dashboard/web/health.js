@@ -1,9 +1,10 @@
 // The top of the page: the site's state, and everything that is wrong with it.
 
 import { byId, fill, make } from "./dom.js";
-import { age, asked, figure, kilowatts, onlyHolds, sentence, span, upperFirst, utc } from "./format.js";
+import { age, asked, figure, kilowatts, onlyHolds, sentence, some, span, upperFirst, utc } from "./format.js";
 
 const namesShown = 8;
+const warningsShown = 4;
 const tones = { healthy: "good", degraded: "warn", outage: "error" };
 
 /**
@@ -50,7 +51,7 @@ export function showHealth(status, calls, silent) {
   const unknown = silent.length > 0 ? ` A call may be open at ${silent.join(" or ")}, which cannot be asked.` : "";
   showState(health.live_gates > 0 ? status.state : "unknown", summary(status, calls) + unknown, health.condition, tones[health.condition]);
   const leads = status.leaderless ? "none leads" : `${status.leader} leads`;
-  const resting = status.rest?.machines.filter((machine) => machine.state !== "closing" && machine.state !== "clearing").length;
+  const resting = ["stopping", "off", "waking", "stuck"].reduce((sum, state) => sum + (status.rest_counts?.[state] ?? 0), 0);
   fill(
     byId("nodes"),
     tier("Controllers", leads, health.spare_controllers, health.dead_controllers),
@@ -86,7 +87,7 @@ function tier(label, alive, spare, dead) {
  */
 function summary({ state, slack, command, next, at, limits }, calls) {
   const feeds = new Set((limits ?? []).flatMap(({ feed, command_id }) => (feed && command_id ? [feed] : [])));
-  let then = feeds.size > 0 ? ` A ceiling is in force on the feed ${[...feeds].join(" and on ")}.` : "";
+  let then = feeds.size > 0 ? ` A ceiling is in force on the ${feeds.size > 1 ? "feeds" : "feed"} ${some([...feeds], 3)}.` : "";
   if (next) then += ` Next: a ${asked(next)} for ${span(next.for_s)} at ${utc(next.start, at)}.`;
   const call = calls.find(({ outcome }) => outcome === "active");
   if (call && (state === "releasing" || state === "normal"))
@@ -102,7 +103,7 @@ function summary({ state, slack, command, next, at, limits }, calls) {
 function notices(status) {
   const found = status.health.outages.map((outage) => notice("error", "Outage.", sentence(outage)));
   if (status.state === "short") {
-    const figures = `The cut is ${kilowatts(status.delivered_kw)} now, and is forecast to reach ${kilowatts(status.deliverable_kw)} of the ${kilowatts(status.target_kw)} asked.`;
+    const figures = `The cut is ${kilowatts(status.delivered_kw)} now, and is forecast to reach ${kilowatts(status.deliverable_kw)} of the ${kilowatts(status.target_kw)} asked. Its Timeline names any answers that hold it back.`;
     found.push(notice("error", `Short by ${kilowatts(status.shortfall_kw)}.`, `${sentence(status.reason)} ${figures}`));
   }
   if (status.leaderless) {
@@ -113,5 +114,8 @@ function notices(status) {
   }
   if (status.old_plan.length > 0) found.push(make("div", "notice warn", make("b", "", "On an old plan: "), nameList(status.old_plan)));
   // A warning may begin with a name or an id, whose case must stay as it is.
-  return [...found, ...(status.warnings ?? []).map((warning) => notice("warn", "Warning:", `${warning}.`))];
+  const warnings = (status.warnings ?? []).map((warning) => notice("warn", "Warning:", `${warning}.`));
+  if (warnings.length <= warningsShown + 1) return [...found, ...warnings];
+  const more = make("summary", "", `${figure(warnings.length - warningsShown)} more warnings`);
+  return [...found, ...warnings.slice(0, warningsShown), make("details", "folded", more, ...warnings.slice(warningsShown))];
 }

@@ -7,8 +7,10 @@ import { CommandList, confirmEnd } from "./commands.js";
 import { dropReceipt, followReceipt, followSituation } from "./confirm.js";
 import { byId, control, fill, markStale } from "./dom.js";
 import { noteListing, noteSilent, secondsLeft } from "./effects.js";
+import { FeedList } from "./feeds.js";
 import { age, sentence } from "./format.js";
 import { showHealth, showNoStatus } from "./health.js";
+import { showMachines } from "./machines.js";
 import { FleetMap } from "./map.js";
 import { showStatus } from "./panels.js";
 import { SiteList, silentSites } from "./sites.js";
@@ -21,6 +23,7 @@ const chart = new Chart();
 const map = new FleetMap();
 const commands = new CommandList();
 const sites = new SiteList();
+const feeds = new FeedList();
 const form = new CallForm();
 let signedIn = new AbortController();
 
@@ -92,11 +95,11 @@ function markSources(status, live) {
  */
 function watch(session, signal) {
   fill(byId("who"), session.can_command ? session.name : `${session.name} (view only)`);
-  [byId("sign-in").hidden, byId("room").hidden, byId("call").hidden] = [true, false, !session.can_command];
+  [byId("sign-in").hidden, byId("room").hidden] = [true, false];
+  byId("call").hidden = byId("ceiling").hidden = !session.can_command;
   const status = /** @type {Polled<Status>} */ (new Polled());
   const live = /** @type {Polled<Live & {askedAt: number}>} */ (new Polled());
   const fleet = /** @type {Polled<Fleet | undefined>} */ (new Polled());
-  const windowS = () => Number(control("window", HTMLSelectElement).value);
 
   const showFreshness = () => {
     const current = status.ageS <= staleS ? status.value : undefined;
@@ -114,6 +117,8 @@ function watch(session, signal) {
 
   status.run(signal, getStatus, (value) => {
     showStatus(value);
+    showMachines(value);
+    feeds.update(value, session.can_command ? (feed) => form.open("ceiling", feed) : undefined);
     showFreshness();
     if (!live.value) commands.updateFromStatus(session, value);
   });
@@ -129,7 +134,7 @@ function watch(session, signal) {
   });
   const askLive = async () => {
     const askedAt = performance.now();
-    const value = await getLive(windowS(), commands.pastShown);
+    const [value] = await Promise.all([getLive(commands.pastShown), chart.renew()]);
     if (value.roster !== map.tag) map.setRoster(await getRoster());
     return { ...value, askedAt };
   };
@@ -140,7 +145,7 @@ function watch(session, signal) {
     form.update();
     followSituation(value.situation, status.value.at);
     followReceipt([...(value.ended_calls ?? []), ...(value.calls ?? []), ...value.open, ...value.past], value.askedAt);
-    chart.draw(status.value, value.history, windowS(), secondsLeft(status.value.command, status.value.at));
+    chart.draw(status.value, secondsLeft(status.value.command, status.value.at));
     if (value.roster === map.tag) map.draw(status.value, value);
   });
 }

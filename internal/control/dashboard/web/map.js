@@ -2,12 +2,12 @@
 // enlarges, so a frame costs a pass over a byte array however large the fleet is.
 
 import { byId, explain, fill, make, remPx } from "./dom.js";
-import { figure, percent, upperFirst } from "./format.js";
+import { figure, percent, some, upperFirst } from "./format.js";
 
-// In the order of planner.Activity.
-const activities = ["vacated", "idle", "open", "draining", "silent", "down", "cordoned", "resting"];
+// In the order of planner.Activity. The last is the page's own, and hides what a slow instance is doing.
+const activities = ["vacated", "idle", "open", "draining", "silent", "down", "cordoned", "resting", "slow"];
 const largestCellRem = 5;
-const troubles = ["silent", "down", "cordoned"];
+const troubles = ["silent", "down", "cordoned", "slow"];
 const namesShown = 6;
 
 /** @param {string} base64 */
@@ -48,9 +48,13 @@ class PoolMap {
   #activity = new Uint8Array();
   #loads = new Uint8Array();
 
-  /** @param {Roster["pools"][number]} pool */
-  constructor(pool) {
+  /**
+   * @param {Roster["pools"][number]} pool
+   * @param {string[]} machines
+   */
+  constructor(pool, machines) {
     this.pool = pool;
+    this.machines = machines;
     [this.#cells.role, this.#cells.tabIndex, this.#names.ariaLive] = ["application", 0, "off"];
     this.#cells.ariaLabel = `A square for each instance of ${pool.pool}. The arrow keys name them.`;
     // Between equal widths and equal cells, so that the smaller pool stays readable.
@@ -81,20 +85,21 @@ class PoolMap {
     [this.#cursor.hidden, this.#names.ariaLive] = [!picked, picked ? "polite" : "off"];
     this.#cursor.style.translate = `${100 * (cell % this.#image.width)}% ${100 * Math.floor(cell / this.#image.width)}%`;
     const lists = troubles.flatMap((trouble) => {
-      const names = this.pool.names.filter((_, i) => activities[this.#activity[this.pool.slots[i] ?? 0] ?? 0] === trouble);
-      const rest = names.length > namesShown ? ` and ${figure(names.length - namesShown)} more` : "";
-      return names.length > 0 ? `${upperFirst(trouble)}: ${names.slice(0, namesShown).join(", ")}${rest}` : [];
+      const code = activities.indexOf(trouble);
+      const names = this.pool.names.filter((_, i) => this.#activity[this.pool.slots[i] ?? 0] === code);
+      return names.length > 0 ? `${upperFirst(trouble)}: ${some(names, namesShown)}` : [];
     });
     fill(this.#names, picked || lists.join(". "));
   }
 
-  /** Picks the largest cell that fits. */
+  /** Picks the largest cell that fits, and makes room if not even a pixel does. */
   #layOut() {
     const [count, width, height] = [this.pool.slots.length, Math.max(this.#area.clientWidth, 1), this.#area.clientHeight];
     // Cells and gaps are whole pixels of the screen, or hairlines would show between them.
     const across = (/** @type {number} */ size) => Math.max(Math.floor((width * devicePixelRatio) / size), 1);
     let pixels = Math.round(largestCellRem * remPx() * devicePixelRatio);
-    while (pixels > 2 && Math.ceil(count / across(pixels)) * pixels > height * devicePixelRatio) pixels--;
+    while (pixels > 1 && Math.ceil(count / across(pixels)) * pixels > height * devicePixelRatio) pixels--;
+    this.#area.style.setProperty("--least", `${Math.ceil(count / across(1)) / devicePixelRatio}px`);
     const [cell, columns] = [pixels / devicePixelRatio, Math.min(across(pixels), count)];
     if (cell === this.#cell && columns === this.#image.width) return;
     this.#cell = cell;
@@ -131,7 +136,8 @@ class PoolMap {
   #describe(cell) {
     const slot = this.pool.slots[cell];
     if (slot === undefined) return "";
-    return `${this.pool.names[cell]}\n${activities[this.#activity[slot] ?? 0]}, ${percent((this.#loads[slot] ?? 0) / 255)} full`;
+    const machine = this.machines[this.pool.machines[cell] ?? 0];
+    return `${this.pool.names[cell]} on ${machine}\n${activities[this.#activity[slot] ?? 0]}, ${percent((this.#loads[slot] ?? 0) / 255)} full`;
   }
 }
 
@@ -144,7 +150,7 @@ export class FleetMap {
   /** @param {Roster} roster */
   setRoster(roster) {
     this.tag = roster.tag;
-    this.#pools = roster.pools.map((pool) => new PoolMap(pool));
+    this.#pools = roster.pools.map((pool) => new PoolMap(pool, roster.machines));
     const figures = this.#pools.map((pool) => pool.element);
     byId("map").replaceChildren(...(figures.length > 0 ? figures : [make("p", "quiet", "No gate has joined yet.")]));
   }
@@ -155,6 +161,7 @@ export class FleetMap {
    */
   draw(status, live) {
     const [activity, loads, colours] = [bytesOf(live.activity), bytesOf(live.loads), palette()];
+    for (const slot of live.slow) if (activities[activity[slot] ?? 0] !== "cordoned") activity[slot] = activities.indexOf("slow");
     for (const map of this.#pools) {
       map.update(
         status.pools.find((counts) => counts.pool === map.pool.pool),

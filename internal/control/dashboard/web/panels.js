@@ -5,6 +5,7 @@ import { endOf, secondsLeft } from "./effects.js";
 import { age, countdown, figure, fine, kilowatts, money, percent, utc } from "./format.js";
 
 const dayS = 24 * 3600;
+const limitsShown = 2;
 
 /** @type {Record<string, string>} the names of fleet.Refusal */
 const refusals = {
@@ -96,16 +97,14 @@ export const bindingLimits = ({ limits, binding_limit }) => (limits ?? []).filte
  * @param {Status} status
  */
 function showLimits(status) {
-  const binding = bindingLimits(status);
-  const shown = (status.limits ?? []).filter((limit) => (limit.command_id ? limit.feed : binding.includes(limit)));
-  const lines = shown.map((limit) => {
+  const binding = new Set(bindingLimits(status));
+  const shown = (status.limits ?? []).filter((limit) => (limit.command_id ? limit.feed : binding.has(limit)));
+  shown.sort((a, b) => Number(Boolean(a.feed)) - Number(Boolean(b.feed)) || Number(b.shortfall_kw > 0) - Number(a.shortfall_kw > 0));
+  const lines = shown.slice(0, limitsShown).map((limit) => {
     const figures = `${kilowatts(limit.power_kw)} against ${kilowatts(limit.limit_kw)}`;
-    return make(
-      "p",
-      limit.shortfall_kw > 0 ? "error" : "",
-      `${limit.name} ${binding.includes(limit) ? "binds" : "is in force"}: ${figures}`,
-    );
+    return make("p", limit.shortfall_kw > 0 ? "error" : "", `${limit.name} ${binding.has(limit) ? "binds" : "is in force"}: ${figures}`);
   });
+  if (shown.length > limitsShown) lines.push(make("p", "", `and ${figure(shown.length - limitsShown)} more: see Feeds`));
   fill(byId("limit"), ...lines);
 }
 

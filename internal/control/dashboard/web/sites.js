@@ -1,19 +1,9 @@
 // The other sites, and the calls for areas that this one took or has a part in.
 
 import { openReport } from "./commands.js";
-import { byId, control, fill, make } from "./dom.js";
+import { byId, cell, control, fill, make, table } from "./dom.js";
 import { fate } from "./effects.js";
 import { asked, fullName, kilowatts, onlyHolds, pending, span, together, upperFirst } from "./format.js";
-
-/**
- * @param {string[]} heads
- * @param {HTMLElement[][]} rows
- */
-const table = (heads, rows) =>
-  make("table", "", make("tr", "", ...heads.map((head) => make("th", "", head))), ...rows.map((cells) => make("tr", "", ...cells)));
-
-/** @type {(text: string, tone?: string) => HTMLElement} */
-const cell = (text, tone = "") => make("td", tone, text);
 
 /** @param {FleetSite} site */
 function siteCells(site) {

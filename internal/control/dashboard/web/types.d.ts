@@ -24,7 +24,11 @@ interface Status {
   readiness_cost: { per_mwh: number; currency: string; per_day: number };
   least_offer?: { kw: number; at: string; over_s: number };
   between_cuts: "ready" | "save";
-  rest?: { machines: { name: string; state: string }[] };
+  rest?: Rests;
+  rest_counts?: Record<string, number>;
+  feeds?: Feed[] | null;
+  slow_machines?: SlowMachine[];
+  slow_machine_count?: number;
   saved_kw: number;
   paces: { pool: string; token_ms: number; token_ms_under_save: number }[] | null;
   metered_cut_kw?: number;
@@ -58,6 +62,34 @@ interface Limit {
   power_kw: number;
   binds: boolean;
   shortfall_kw: number;
+  reason?: string;
+}
+
+/** planner.FeedStatus */
+interface Feed {
+  name: string;
+  machines: number;
+  power_kw: number;
+  idle_kw: number;
+  estimated: boolean;
+}
+
+/** planner.SlowMachine */
+interface SlowMachine {
+  name: string;
+  slow_instances: number;
+  instances: number;
+  ratio: number;
+  pool: string;
+}
+
+/** rest.Status, with only a few of its machines */
+interface Rests {
+  machines: { name: string; state: string; problem?: string }[];
+  wake_at?: string;
+  saved_kw: number;
+  could_save_kw: number;
+  reserves: { pool: string; reserve: number; awake: number }[];
 }
 
 /** api.Health */
@@ -129,6 +161,62 @@ interface Command extends CutRequest {
   warning?: string;
   baseline?: { kw: number };
   parts?: Part[];
+  timeline?: Timeline;
+}
+
+/** timeline.Timeline */
+interface Timeline extends Delivery {
+  from: string;
+  durable_s?: number;
+  acknowledged_s?: number;
+  closed?: Record<string, Progress & { reopened: number; last?: Held[] }>;
+  followed_s: number;
+  busy?: Held[];
+  held_by?: Share[];
+  takeovers?: (Delivery & { last_plan_s: number })[];
+}
+
+/** timeline.Delivery */
+interface Delivery {
+  leader: string;
+  planned_s: number;
+  routers: Arrivals;
+  gates: Arrivals;
+}
+
+/** timeline.Progress */
+interface Progress {
+  count: number;
+  done: number;
+  half_s: number | null;
+  p90_s: number | null;
+  all_s: number | null;
+}
+
+/** timeline.Arrivals */
+interface Arrivals extends Progress {
+  last?: { node: string }[];
+}
+
+/** timeline.Held */
+interface Held {
+  machine: string;
+  instance: string;
+  at_s: number;
+  answers?: number;
+  slowdown?: number;
+  api_key?: string;
+  request_id?: string;
+  answer_tokens?: number;
+  answer_began_s?: number;
+}
+
+/** timeline.Share */
+interface Share {
+  api_key: string;
+  instances: number;
+  over_s: number;
+  longest_answer_tokens: number;
 }
 
 /** command.Part */
@@ -178,6 +266,7 @@ interface Draft {
   request?: CutRequest;
   problems: Record<string, string>;
   preview?: Preview;
+  limit_kw?: number;
   parts?: Part[];
   held?: string[];
   warning?: string;
@@ -203,9 +292,34 @@ interface Preview {
 interface Point {
   at_s: number;
   power_kw: number;
+  offer_kw: number;
   meter_kw?: number;
   baseline_kw?: number;
   limit_kw?: number;
+}
+
+/** dashboard.Span */
+interface Span {
+  at_s: number;
+  power: Extent;
+  offer: Extent;
+  limit_kw?: number;
+}
+
+/** dashboard.Range */
+interface Extent {
+  low_kw: number;
+  mean_kw: number;
+  high_kw: number;
+}
+
+/** dashboard.chart */
+interface SiteHistory {
+  points: Point[];
+  spans: Span[];
+  at: string;
+  span_s: number;
+  clock_scale: number;
 }
 
 /** dashboard.live */
@@ -213,7 +327,7 @@ interface Live {
   roster: string;
   activity: string;
   loads: string;
-  history: Point[];
+  slow: number[];
   open: Command[];
   past: Command[];
   calls?: Command[];
@@ -226,7 +340,8 @@ interface Live {
 /** GET /v1/dashboard/roster */
 interface Roster {
   tag: string;
-  pools: { pool: string; slots: number[]; names: string[] }[];
+  pools: { pool: string; slots: number[]; names: string[]; machines: number[] }[];
+  machines: string[];
 }
 
 /** GET /v1/dashboard/session */
