@@ -39,10 +39,12 @@ type machine struct {
 
 // now must also be called just before a pause begins or ends. A virtual gate has all the CPU it wants, so it is never strained.
 func (m *machine) now(nowS float64) run.Now {
-	if m.paused == 0 {
-		m.awakeS += nowS - m.clockedS
+	if nowS != m.clockedS {
+		if m.paused == 0 {
+			m.awakeS += nowS - m.clockedS
+		}
+		m.clockedS = nowS
 	}
-	m.clockedS = nowS
 	return run.Now{S: nowS, AwakeS: m.awakeS}
 }
 
@@ -60,6 +62,11 @@ type instance struct {
 	ticking       bool
 	// crowded is set while it is in the world's list of that name.
 	crowded bool
+	// errands is set while it is prepared beside others.
+	errands    *errands
+	askForTick func()
+	// unswept has its own of the world's list of that name.
+	unswept []*reservation
 	// wakeS is when the agenda next calls wake.
 	wakeS    float64
 	wake     func()
@@ -175,6 +182,7 @@ func (in *instance) start(slot uint64) {
 			in.watch()
 		}
 	}
+	in.askForTick = func() { in.world.askForTick(in) }
 	in.boot()
 }
 
@@ -243,51 +251,6 @@ func (in *instance) read(t *tally) {
 	if t.unread > 0 {
 		in.state.Read(t.toldS, &t.reservation.state, int(t.unread))
 		t.unread = 0
-	}
-}
-
-// attend ticks the instance for as long as a tick could do anything. While tokens flow to their readers it could not.
-func (in *instance) attend() {
-	if !in.ticking {
-		in.ticking = true
-		in.world.after(run.TickS, func() {
-			in.ticking = false
-			in.tick()
-		})
-	}
-}
-
-// tick does what the gate's state machine asks for. Only a canary takes any time.
-func (in *instance) tick() {
-	if in.machine.running() {
-		in.catchUp()
-		for i := range in.runs {
-			in.read(&in.runs[i])
-		}
-		in.world.readAllButLast(in)
-		now := in.now()
-		in.state.FollowPlan(in.machine.held)
-		checks, ended := in.state.Tick(now)
-		for _, state := range ended {
-			state.Owner.(*reservation).settle()
-		}
-		if checks.Scrape {
-			in.state.Scraped(now, in.gauges())
-		}
-		if checks.Probe {
-			in.state.Probed(in.killed == 0)
-			in.world.after(hopS, in.tick)
-		}
-		if checks.Canary {
-			in.sendCanary(now)
-		} else if in.canary != nil && now.AwakeS > in.canaryS+health.CheckTimeoutS {
-			in.engine.Abort(now.S, in.canary)
-			in.answerCanary(health.NoAnswer)
-			in.watch()
-		}
-	}
-	if in.faults > 0 || in.canary != nil || in.state.Waits() {
-		in.attend()
 	}
 }
 

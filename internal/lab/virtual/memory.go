@@ -15,27 +15,46 @@ func reuse[T any](spares *[]*T) *T {
 	return spare
 }
 
-func (w *world) prefetchReports(machines []*machine) {
-	sum := 0.0
+func prefetchMachines(machines []*machine) (sum float64) {
 	for _, m := range machines {
 		for _, in := range m.instances {
-			sum += in.engine.Prefetch() + in.sensor.W()
-			if a, ok := in.account.(*admit.Account); ok {
-				sum += float64(a.Len())
-			}
-			for i := 0; i < len(in.runs); i += 2 {
-				sum += float64(in.runs[i].told)
-			}
+			sum += in.prefetch()
 		}
 	}
 	for _, m := range machines {
 		for _, in := range m.instances {
-			if a, ok := in.account.(*admit.Account); ok {
-				sum += a.Prefetch()
-			}
+			sum += in.prefetchTickets()
 		}
 	}
-	w.prefetched = sum
+	return sum
+}
+
+func prefetchInstances(instances []*instance) (sum float64) {
+	for _, in := range instances {
+		sum += in.prefetch()
+	}
+	for _, in := range instances {
+		sum += in.prefetchTickets()
+	}
+	return sum
+}
+
+func (in *instance) prefetch() float64 {
+	sum := in.engine.Prefetch() + in.sensor.W()
+	if a, ok := in.account.(*admit.Account); ok {
+		sum += float64(a.Len())
+	}
+	for i := 0; i < len(in.runs); i += 2 {
+		sum += float64(in.runs[i].told)
+	}
+	return sum
+}
+
+func (in *instance) prefetchTickets() float64 {
+	if a, ok := in.account.(*admit.Account); ok {
+		return a.Prefetch()
+	}
+	return 0
 }
 
 func (w *world) prefetchEngines() {
@@ -48,16 +67,14 @@ func (w *world) prefetchEngines() {
 	w.prefetched = sum
 }
 
-func (w *world) prefetchEnds(ends []lastToken) {
+func (w *world) prefetchEnds(ends []*reservation) {
 	sum := 0.0
-	for _, end := range ends {
-		res := end.reservation
+	for _, res := range ends {
 		sum += float64(res.relayed+res.work.CachedTokens+res.work.Tokens()+res.instance.position+len(res.instance.state.Runs())) +
 			res.request.SentS +
 			res.request.LastS + res.request.resumedS
 	}
-	for _, end := range ends {
-		res := end.reservation
+	for _, res := range ends {
 		if c := res.request.call; c != nil {
 			sum += float64(c.router.paused+c.PromptTokens+int(c.relay.Source.Run)) + res.instance.machine.awakeS
 		}

@@ -3,6 +3,7 @@ package virtual
 import (
 	"slices"
 
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/prefix"
 	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
@@ -17,24 +18,37 @@ func (in *instance) tellRoom(to *router, reply *wire.Reply) {
 	}
 }
 
-// giveNotices does at each tick what every gate does for each of its instances. Only the crowded ones have anything to say.
-func (w *world) giveNotices() {
-	w.crowded = slices.DeleteFunc(w.crowded, func(in *instance) bool {
-		if in.machine.running() && in.account.OwesNotice(w.nowS) {
-			in.giveNotice()
-		}
-		in.crowded = in.account.Crowded(w.nowS)
-		return !in.crowded
-	})
+// notice is an instance's word of its room, if it gives any.
+type notice struct {
+	tokens plan.Rough
+	given  bool
 }
 
-func (in *instance) giveNotice() {
-	w, m := in.world, in.machine
-	in.catchUp()
-	tokens, gives := in.account.Notice(w.nowS)
-	if !gives {
+func (w *world) newNotices() sideBySide[*instance, notice] {
+	return sideBySide[*instance, notice]{prefetch: prefetchInstances, tangled: (*instance).overdue, prepare: w.draftNotice, take: w.sendNotice}
+}
+
+// giveNotices does at each tick what every gate does for each of its instances. Only the crowded ones have anything to say.
+func (w *world) giveNotices() {
+	w.notices.do(w.crowded, w.policy.shipsNodes)
+	w.crowded = slices.DeleteFunc(w.crowded, func(in *instance) bool { return !in.crowded })
+}
+
+func (w *world) draftNotice(in *instance, n *notice, later *errands) {
+	if *n = (notice{}); in.machine.running() && in.account.OwesNotice(w.nowS) {
+		in.errands = later
+		in.catchUp()
+		in.errands = nil
+		n.tokens, n.given = in.account.Notice(w.nowS)
+	}
+	in.crowded = in.account.Crowded(w.nowS)
+}
+
+func (w *world) sendNotice(in *instance, n *notice) {
+	if !n.given {
 		return
 	}
+	m, tokens := in.machine, n.tokens
 	if to, found := m.askers.Next(); found && to.killed == 0 && to.hears(m) {
 		to.later(w.delayS(&m.node, &to.node), func() {
 			to.placer.SetRoom(w.nowS, prefix.Place{Gate: m.name, Index: in.position}, tokens, true)

@@ -1,6 +1,8 @@
 package virtual
 
 import (
+	"slices"
+
 	"github.com/ebbgate/ebbgate/internal/core/health"
 	"github.com/ebbgate/ebbgate/internal/core/loop"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
@@ -8,23 +10,26 @@ import (
 	"github.com/ebbgate/ebbgate/internal/lab/sim/facility"
 )
 
-const (
-	// reportPhases spreads the nodes' reports over a period, as their own clocks would.
-	reportPhases = 4
-	// prefetchMachines is how many machines' state fits a core's cache with room to spare.
-	prefetchMachines = 32
-)
+// reportPhases spreads the nodes' reports over a period, as their own clocks would.
+const reportPhases = 4
+
+// draft is a gate's report before it is sent.
+type draft struct {
+	gate report.Gate
+	// reader is set if the report reaches a planner at once. That keeps nothing of it, so it is made in spare.
+	reader *controller
+	spare  []report.Instance
+}
+
+func (w *world) newReports() sideBySide[*machine, draft] {
+	return sideBySide[*machine, draft]{
+		prefetch: prefetchMachines, prepare: w.draftReport, take: w.sendReport,
+		tangled: func(m *machine) bool { return slices.ContainsFunc(m.instances, (*instance).overdue) },
+	}
+}
 
 func (w *world) sendReports(phase int) {
-	machines := w.machines[phase*len(w.machines)/reportPhases : (phase+1)*len(w.machines)/reportPhases]
-	for i, m := range machines {
-		if i%prefetchMachines == 0 {
-			w.prefetchReports(machines[i:min(i+prefetchMachines, len(machines))])
-		}
-		if m.running() {
-			w.sendReport(m)
-		}
-	}
+	w.reports.do(w.machines[phase*len(w.machines)/reportPhases:(phase+1)*len(w.machines)/reportPhases], w.policy.shipsNodes)
 	for i := phase; i < len(w.routers); i += reportPhases {
 		if r := w.routers[i]; r.running() {
 			counts := r.report()
@@ -33,33 +38,46 @@ func (w *world) sendReports(phase int) {
 	}
 }
 
-func (w *world) sendReport(m *machine) {
-	root := w.rootOf(&m.node)
-	// A planner keeps nothing of a report, so one that reaches it at once needs no memory of its own.
-	if root != nil && root.loop.State() == loop.Leading && len(w.linkFaults) == 0 && root.running() && m.route.Hops(w.nowS) == 0 {
-		for len(w.spareStates) < len(m.instances) {
-			w.spareStates = append(w.spareStates, report.Instance{})
-		}
-		m.streamedAtS = w.nowS
-		root.loop.Gate(w.nowS, m.reportInto(w.nowS, w.spareStates[:len(m.instances)]))
+func (w *world) draftReport(m *machine, d *draft, later *errands) {
+	if !m.running() {
 		return
 	}
-	gate := m.reportInto(w.nowS, make([]report.Instance, len(m.instances)))
-	w.post(&m.fed, func(root *controller) { root.loop.Gate(w.nowS, gate) })
+	root := w.rootOf(&m.node)
+	if root != nil && root.loop.State() == loop.Leading && len(w.linkFaults) == 0 && root.running() && m.route.Hops(w.nowS) == 0 {
+		for len(d.spare) < len(m.instances) {
+			d.spare = append(d.spare, report.Instance{})
+		}
+		m.streamedAtS = w.nowS
+		d.reader, d.gate = root, m.reportInto(w.nowS, d.spare[:len(m.instances)], later)
+	} else {
+		d.reader, d.gate = nil, m.reportInto(w.nowS, make([]report.Instance, len(m.instances)), later)
+	}
 }
 
-func (m *machine) reportInto(nowS float64, states []report.Instance) report.Gate {
+func (w *world) sendReport(m *machine, d *draft) {
+	switch {
+	case !m.running():
+	case d.reader != nil:
+		d.reader.loop.Gate(w.nowS, d.gate)
+	default:
+		gate := d.gate
+		w.post(&m.fed, func(root *controller) { root.loop.Gate(w.nowS, gate) })
+	}
+}
+
+func (m *machine) reportInto(nowS float64, states []report.Instance, later *errands) report.Gate {
 	sense := nowS-m.sensedS > facility.SensorPeriodS-plan.PeriodS/2
 	if sense {
 		m.sensedS = nowS
 	}
 	cleared := m.cleared(nowS)
 	for i, in := range m.instances {
+		in.errands = later
 		stats := in.catchUp()
 		if len(in.runs) > 0 && (stats.Steps == in.reportedSteps || stats.Waiting > 0 || in.account.Lags(nowS, in.runs[0].ticket)) {
 			in.attend()
 		}
-		in.reportedSteps = stats.Steps
+		in.reportedSteps, in.errands = stats.Steps, nil
 		if sense {
 			in.sensor.Observe(nowS, in.ranks.EnergyJ(nowS))
 		}

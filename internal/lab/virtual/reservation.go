@@ -31,6 +31,8 @@ type reservation struct {
 	place int
 	// prefixTokens of the answer came before this run, which has relayed so many more. Only shownTokens come as they are made.
 	prefixTokens, relayed, shownTokens int
+	// told is how many tokens its gate has been told, once the engine has finished it.
+	told int32
 	// restarts is set until the client has been told that reasoning starts again.
 	restarts, committed bool
 	// released is set once its router has closed its stream with no commit.
@@ -246,59 +248,54 @@ func (res *reservation) followShown() {
 			w.after(run.SweepS, read)
 		}
 	}
-	w.at(nextSweepS(w.nowS), read)
+	in.onWorld(func() { w.at(nextSweepS(w.nowS), read) })
 }
 
 func nextSweepS(nowS float64) float64 { return run.SweepS * (math.Floor(nowS/run.SweepS) + 1) }
 
 // finish takes the engine's last token, which like any other may lie unread until a sweep.
 func (res *reservation) finish(atS float64) {
-	w, last := res.instance.world, lastToken{res, res.leave(record.End).told}
-	res.holds = res.instance.isWorker()
+	in, w := res.instance, res.instance.world
+	res.told = res.leave(record.End).told
+	res.holds = in.isWorker()
 	readS := res.readS(res.work.OutputTokens-1, atS)
 	if readS == atS || res.shownTokens < res.work.OutputTokens {
-		last.read(atS)
+		res.readLast(atS)
 		return
 	}
-	w.unswept = append(w.unswept, last)
+	w.unswept, in.unswept = append(w.unswept, res), append(in.unswept, res)
 	if len(w.unswept) == 1 {
 		w.at(readS, w.sweep)
 	}
 }
 
-// lastToken ends an answer, of which its gate had been told so many tokens.
-type lastToken struct {
-	reservation *reservation
-	told        int32
-}
-
 func (w *world) sweep() {
 	unswept := w.unswept
-	w.unswept = make([]lastToken, 0, len(unswept))
+	w.unswept = make([]*reservation, 0, len(unswept))
 	w.prefetchEnds(unswept)
-	for _, last := range unswept {
-		last.read(w.nowS)
+	for _, res := range unswept {
+		res.instance.unswept = slices.Delete(res.instance.unswept, 0, 1)
+		res.readLast(w.nowS)
 	}
 }
 
 // readAllButLast brings an instance's finished answers up to date. A gate would have read their earlier tokens by now.
-func (w *world) readAllButLast(in *instance) {
-	for at := range w.unswept {
-		last := &w.unswept[at]
-		if res := last.reservation; res.instance == in && res.known() {
+func (in *instance) readAllButLast() {
+	for _, res := range in.unswept {
+		if res.known() {
 			earlier := int32(res.work.OutputTokens - 1)
-			in.state.Heard(w.nowS, &res.state, int(earlier-max(last.told, 0)))
-			last.told = earlier
+			in.state.Heard(in.world.nowS, &res.state, int(earlier-max(res.told, 0)))
+			res.told = earlier
 		}
 	}
 }
 
-func (l lastToken) read(atS float64) {
-	res, in := l.reservation, l.reservation.instance
+func (res *reservation) readLast(atS float64) {
+	in := res.instance
 	if !res.known() || res.state.State() == run.Ended {
 		return
 	}
-	in.state.Heard(atS, &res.state, res.work.OutputTokens-max(int(l.told), 0))
+	in.state.Heard(atS, &res.state, res.work.OutputTokens-max(int(res.told), 0))
 	res.account.Cached(atS, res.state.Ticket, res.work.CachedTokens)
 	if res.holds {
 		res.replyS = in.state.Hold(in.now(), &res.state)

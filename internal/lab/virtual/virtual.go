@@ -15,7 +15,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
 	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
-	"github.com/ebbgate/ebbgate/internal/core/report"
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
@@ -119,12 +118,16 @@ type world struct {
 	waitingMemory map[*attempt.Router]*budget.Budget
 	jobs          jobClients
 	// unswept are for the gates' next sweep.
-	unswept []lastToken
+	unswept []*reservation
+	// This work is done for many nodes at once.
+	reports sideBySide[*machine, draft]
+	notices sideBySide[*instance, notice]
+	ticks   ticks
+	plans   plans
 	// What has been used saves a drill most of its garbage.
 	spareRequests     []*request
 	spareCalls        []*call
 	spareReservations []*reservation
-	spareStates       []report.Instance
 	// prefetched keeps the compiler from dropping the reads in memory.go.
 	prefetched float64
 	// finished is set once every request has been given up. A fleet runs on until their records have arrived.
@@ -143,6 +146,7 @@ func newWorld(
 		w.run.PlannedFaults++
 	}
 	w.network.random = w.random
+	w.reports, w.notices, w.ticks, w.plans = w.newReports(), w.newNotices(), newTicks(), newPlans()
 	site := s.Facility.Site()
 	if own := policy.site; own != nil {
 		site.HostWPerAccelerator = own.Facility.HostWPerAccelerator
