@@ -80,7 +80,7 @@ func (p *Placer) marketOf(nowS float64, pool *pool) *market {
 		case role != plan.Closed && role != plan.Quick && role != plan.Solo && (role != plan.Open || l.terms != nil):
 			// It takes no work, or is in a packed lane, which would soon push any context out.
 		case pool.hasCanaries() && i.canary != 0:
-		case m.rooms.Of(slot).LeftTokens > 0:
+		case m.rooms.Busy(slot):
 			m.busy = append(m.busy, i)
 		case role == plan.Closed:
 			m.empty = append(m.empty, i)

@@ -95,6 +95,9 @@ func (r Rooms) Set(slot Slot, load Load, room *Room) {
 // Tokens is one slot's Room.Tokens.
 func (r Rooms) Tokens(slot Slot) Rough { return r.cell(tokensColumn, slot) }
 
+// Busy reports whether a slot's Room has any LeftTokens.
+func (r Rooms) Busy(slot Slot) bool { return r.cell(leftColumn, slot).Count() > 0 }
+
 // Of is one slot's Room.
 func (r Rooms) Of(slot Slot) Room {
 	return Room{

@@ -29,6 +29,7 @@ type Cache struct {
 	// reachTokens is how much the engine holds, running requests included. Its counts of cached tokens correct it.
 	reachTokens, kvTokens float64
 	byMark                map[uint64]*Context
+	sieve                 sieve // of byMark
 	// idle has the contexts whose requests have ended, the least recently used first. Only the first ever leaves.
 	// It is a slice since every report reads it, and a linked list made that wait for memory at each context.
 	idle       []*Context
@@ -121,6 +122,9 @@ func NewCache(kvTokens int) Cache {
 // Match looks a prompt up. busyTokens is the KV memory that requests are likely to hold, and doubtedTokens how much more they may.
 func (c *Cache) Match(nowS float64, chain Chain, busyTokens, doubtedTokens int) Match {
 	context, blocks := best(chain, func(mark uint64) (*Context, bool) {
+		if !c.sieve.mayHave(mark) {
+			return nil, false
+		}
 		context, ok := c.byMark[mark]
 		return context, ok
 	})
@@ -179,7 +183,9 @@ func (c *Cache) Read(nowS float64, prompt Prompt, match *Match) *Context {
 		c.byMark = map[uint64]*Context{}
 	}
 	for _, mark := range context.marks {
-		c.byMark[mark] = context
+		if c.byMark[mark] = context; !c.sieve.add(mark) {
+			c.sieve.remake(maps.Keys(c.byMark), len(c.byMark))
+		}
 	}
 	return context
 }

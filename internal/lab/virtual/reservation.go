@@ -55,6 +55,7 @@ func (in *instance) propose(r *request, proposal *wire.Proposal) (*reservation, 
 	if m.latch.Shut(now.S) {
 		return nil, wire.Reply{Refusal: fleet.RefusedClosed, Draining: m.stopped > 0}
 	}
+	in.world.prefetched = in.prefetchTickets()
 	ticket, refusal, load := in.state.Propose(now, &proposal.Proposal, false, m.held, m.seat, in.position)
 	if refusal == fleet.RefusedPrefill { // tokens only add slack, so the account need hear of the latest only now
 		in.catchUp()
