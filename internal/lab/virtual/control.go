@@ -324,7 +324,6 @@ func (w *world) replan(by *controller) {
 		for _, m := range w.machines {
 			feed(&m.node, func() { w.stream(&m.fed, held) })
 		}
-		w.plans.gathering, w.plans.routers = true, w.plans.routers[:0]
 		for _, r := range w.routers {
 			feed(&r.node, func() {
 				w.stream(&r.fed, held)
@@ -336,7 +335,5 @@ func (w *world) replan(by *controller) {
 				}
 			})
 		}
-		w.plans.gathering = false
-		w.plans.do(w.plans.routers, w.policy.shipsNodes)
 	})
 }

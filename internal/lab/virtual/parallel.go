@@ -5,8 +5,8 @@ import (
 	"sync/atomic"
 )
 
-// Much of a drill is the same work for many nodes at one moment: reports, ticks, notices, a new plan. Each node's part is
-// prepared by itself, on any core, and then taken into the world in the nodes' order. So the records never depend on the cores.
+// Much of a drill is the same work for many gates at one moment: reports, ticks and notices. Each gate's part is
+// prepared by itself, on any core, and then taken into the world in the gates' order. So the records never depend on the cores.
 
 const (
 	// chunkItems is how many nodes' state fits a core's cache with room to spare.

@@ -29,8 +29,8 @@ type Policy struct {
 	NoGossip bool
 
 	site *Site
-	// shipsNodes is set if gates and routers are as shipped. They then share nothing, and may run on several cores.
-	shipsNodes bool
+	// shipsGates is set if gates are as shipped. They then share nothing, and may run on several cores.
+	shipsGates bool
 }
 
 // Planner is the part of planner.Planner that a controller uses. It must not keep the lists in a gate's report.
@@ -77,7 +77,7 @@ type Account interface {
 
 func (p Policy) withDefaults() Policy {
 	p.Name = cmp.Or(p.Name, ShippedPolicy)
-	p.shipsNodes = p.NewPlacer == nil && p.NewAccount == nil
+	p.shipsGates = p.NewAccount == nil
 	if p.NewPlanner == nil {
 		p.NewPlanner = func(settings planner.Settings) Planner { return planner.New(settings) }
 	}

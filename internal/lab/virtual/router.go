@@ -6,7 +6,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/attempt/local"
 	"github.com/ebbgate/ebbgate/internal/core/failover"
-	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 	"github.com/ebbgate/ebbgate/internal/core/run"
@@ -41,28 +40,8 @@ func (w *world) startRouter(r *router) {
 		w.gates = local.NewGates(w.roster)
 	}
 	r.core.SetGates(w.gates)
-	r.accepted = r.takePlan
+	r.accepted = r.core.SetPlan
 	r.core.Peers.Trust(locations(w.scenario))
-}
-
-// plans gives a new plan to the routers that get it at once.
-type plans struct {
-	sideBySide[*router, struct{}]
-	// While gathering is set, routers that accept one are only listed.
-	gathering bool
-	routers   []*router
-}
-
-func newPlans() plans {
-	return plans{sideBySide: sideBySide[*router, struct{}]{prepare: func(r *router, _ *struct{}, _ *errands) { r.core.SetPlan(r.held) }}}
-}
-
-func (r *router) takePlan(held plan.Held) {
-	if p := &r.world.plans; p.gathering {
-		p.routers = append(p.routers, r)
-	} else {
-		r.core.SetPlan(held)
-	}
 }
 
 // These are local.Senses. CPU time is free, so nobody is short of it.

@@ -123,7 +123,6 @@ type world struct {
 	reports sideBySide[*machine, draft]
 	notices sideBySide[*instance, notice]
 	ticks   ticks
-	plans   plans
 	// What has been used saves a drill most of its garbage.
 	spareRequests     []*request
 	spareCalls        []*call
@@ -146,7 +145,7 @@ func newWorld(
 		w.run.PlannedFaults++
 	}
 	w.network.random = w.random
-	w.reports, w.notices, w.ticks, w.plans = w.newReports(), w.newNotices(), newTicks(), newPlans()
+	w.reports, w.notices, w.ticks = w.newReports(), w.newNotices(), newTicks()
 	site := s.Facility.Site()
 	if own := policy.site; own != nil {
 		site.HostWPerAccelerator = own.Facility.HostWPerAccelerator
