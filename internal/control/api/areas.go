@@ -38,6 +38,7 @@ type areas struct {
 	// dividing guards watch. It is also held from reading the command that a new one replaces until the new one is recorded.
 	dividing sync.Mutex
 	watch    area.Watch
+	cover    area.Cover
 	// wake makes runDeliveries read the ledger at once.
 	wake chan struct{}
 

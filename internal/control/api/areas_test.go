@@ -223,3 +223,23 @@ func (h *history) checkWarnings() {
 		assert.Empty(h.t, status.Warnings, s.Site)
 	}
 }
+
+func TestASiteCoversForAGiverThatIsCutOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sites := apitest.NewFleet(t, "south-1", "south-2")
+		giver, other := sites[0], sites[1]
+		const wholeKW = 0.8 * apitest.AvailableKW
+		_, err := giver.Operator().Curtail(t.Context(), command.Request{ID: "call", Area: "south", CutKW: new(wholeKW), ForS: 3600})
+		require.NoError(t, err)
+		cutAfter := func(wait time.Duration) float64 {
+			time.Sleep(wait)
+			kw, _ := other.CutKW()
+			return kw
+		}
+		require.InDelta(t, wholeKW/2, cutAfter(20*time.Second), 0.01)
+		giver.CutOff.Store(true)
+		assert.InDelta(t, wholeKW, cutAfter(4*time.Second), 0.01, "the giver can cut nothing alone")
+		giver.CutOff.Store(false)
+		assert.InDelta(t, wholeKW/2, cutAfter(2*time.Second), 0.01)
+	})
+}

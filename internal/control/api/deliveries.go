@@ -16,6 +16,7 @@ const (
 	deliverTimeout = 3 * time.Second
 	retryPause     = time.Duration(area.RetryS * float64(time.Second))
 	watchPeriod    = time.Duration(area.WatchS * float64(time.Second))
+	urgentPeriod   = time.Duration(area.UrgentWatchS * float64(time.Second))
 )
 
 // runDeliveries sends other sites their parts of area commands, while this controller leads. The ledger says what is owed,
@@ -26,12 +27,16 @@ func (s *Server) runDeliveries(ctx context.Context) {
 	}
 	var running sync.WaitGroup
 	defer running.Wait()
-	for retries, watches := time.Tick(retryPause), time.Tick(watchPeriod); ; {
+	var unwatched time.Duration
+	for retries, watches := time.Tick(retryPause), time.Tick(urgentPeriod); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-watches:
-			running.Go(func() { s.review(ctx) })
+			if unwatched += urgentPeriod; unwatched >= watchPeriod || s.watchIsUrgent() {
+				unwatched = 0
+				running.Go(func() { s.review(ctx) })
+			}
 			continue
 		case <-retries:
 		case <-s.areas.wake:
@@ -44,13 +49,20 @@ func (s *Server) runDeliveries(ctx context.Context) {
 	}
 }
 
-// review asks every site for its summary. On the leader, it then divides again the calls that need it.
+func (s *Server) watchIsUrgent() (urgent bool) {
+	if _, leading := s.cfg.Ledger.Leading(); leading {
+		s.cfg.Ledger.View(func(state *command.State) { urgent = area.Urgent(state, s.SiteName()) })
+	}
+	return urgent
+}
+
+// review asks every site for its summary. On the leader, it then divides again the calls that need it, and covers for silent givers.
 func (s *Server) review(ctx context.Context) {
-	var calls []command.Command
+	var calls, parts []command.Command
 	if _, leading := s.cfg.Ledger.Leading(); leading {
 		s.cfg.Ledger.View(func(state *command.State) {
 			if state.Restored == "" {
-				calls = slices.Clone(state.AreaCommands)
+				calls, parts = slices.Clone(state.AreaCommands), area.Covered(state, s.SiteName())
 			}
 		})
 	}
@@ -65,6 +77,9 @@ func (s *Server) review(ctx context.Context) {
 		if _, err := s.change(ctx, command.Entry{Redivide: &change}); err == nil { // Otherwise the next review finds the same.
 			s.cfg.Log.Info("command divided again", "id", change.ID, "parts", change.Parts)
 		}
+	}
+	for _, entry := range s.areas.cover.Review(s.SiteName(), parts, sites, s.now()) {
+		_, _ = s.submit(ctx, entry, *entry.Submit) // It logs the command. After an error the next review finds the same.
 	}
 }
 

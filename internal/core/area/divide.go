@@ -17,6 +17,8 @@ const (
 	RetryS = 0.25
 	// WatchS is how often every controller asks its peers. The leader then reviews its calls, and a new one has figures for a silent site.
 	WatchS = 2.0
+	// UrgentWatchS replaces that for a leader whose site has a call in force.
+	UrgentWatchS = 0.5
 )
 
 // Site is what is known of one site.

@@ -11,8 +11,8 @@ import (
 
 // These are in site seconds. journal/one-call-for-an-area.md has the runs behind them and the shares.
 const (
-	// lastingS is how long a site must lack some of its part before that is moved. An election or a burst of moved answers is over sooner.
-	lastingS = 3.0
+	// lastingS is how long a site must lack some of its part before that is moved. An election is over sooner.
+	lastingS = 1.9
 	// restS is how long a site whose part was eased is given nothing back, since its offer has just proved too high.
 	restS = 60.0
 	// evenAfterS is how long all parts must have stood before one step of evening them out.
@@ -33,41 +33,51 @@ const (
 //
 // Invariants: what one site is relieved of, others are given, so the parts always add up to the call. A site is given more only
 // within its own firm offer. Under a ceiling, only the parts of sites that answer change.
-type Watch struct {
-	lacking map[siteOfCall]spell
+type Watch struct{ spells }
+
+// spells says since when each part has been lacking at every ask: up to the review under way, and up to the one before.
+type spells struct{ fromS, earlierFromS map[partOfCall]float64 }
+
+type partOfCall struct {
+	key, site string
+	revision  int
 }
 
-type siteOfCall struct {
-	id, site string
-	revision int
+func (s *spells) begin() { s.earlierFromS, s.fromS = s.fromS, map[partOfCall]float64{} }
+
+// accounts has one for each part of a call, whose command.PartID is key. None lacks anything until that has gone on for lastingS.
+func (s *spells) accounts(c command.Command, key string, sites []Site, now time.Time) []account {
+	nowS, accounts := c.SinceStartS(now), make([]account, len(c.Parts))
+	for i, part := range c.Parts {
+		a := accountOf(c, part, find(sites, part.Site), key)
+		if name := (partOfCall{key, part.Site, part.Revision}); a.lackKW > 0 {
+			fromS, continues := s.earlierFromS[name]
+			if !continues {
+				fromS = nowS
+			}
+			if s.fromS[name] = fromS; nowS-fromS < lastingS {
+				a.lackKW = 0
+			}
+		}
+		accounts[i] = a
+	}
+	return accounts
 }
 
-// spell is an unbroken run of asks at which a site lacked at least leastKW.
-type spell struct{ fromS, leastKW float64 }
+// Urgent reports whether a site's leader should ask every UrgentWatchS, since it may have to move a shortfall.
+func Urgent(state *command.State, here string) bool {
+	return slices.ContainsFunc(state.AreaCommands, func(c command.Command) bool { return c.Outcome == command.Active }) || Covered(state, here) != nil
+}
 
 // Review returns the changes to record. calls are the giver's, as they were before the sites were asked.
 func (w *Watch) Review(giver string, calls []command.Command, sites []Site, now time.Time) (changes []command.Redivision) {
-	earlier := w.lacking
-	w.lacking = map[siteOfCall]spell{}
+	w.begin()
 	for _, c := range calls {
 		if !c.Open() {
 			continue
 		}
-		nowS, accounts := c.SinceStartS(now), make([]account, len(c.Parts))
-		for i, part := range c.Parts {
-			a := accountOf(c, part, find(sites, part.Site), command.PartID(giver, c.ID))
-			if key := (siteOfCall{c.ID, part.Site, part.Revision}); a.lackKW > 0 {
-				s, continues := earlier[key]
-				if !continues {
-					s = spell{nowS, a.lackKW}
-				}
-				s.leastKW = min(s.leastKW, a.lackKW)
-				if w.lacking[key], a.lackKW = s, s.leastKW; nowS-s.fromS < lastingS {
-					a.lackKW = 0
-				}
-			}
-			accounts[i] = a
-		}
+		accounts := w.accounts(c, command.PartID(giver, c.ID), sites, now)
+		spareCovers(c, giver, accounts)
 		parts := giveAgain(accounts)
 		if parts == nil && c.Outcome == command.Active {
 			parts = move(c, accounts, evenOut(c, accounts))

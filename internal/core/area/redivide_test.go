@@ -1,6 +1,7 @@
 package area_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -22,6 +23,7 @@ type member struct {
 	known                   area.Site
 	canKW, offerKW, aloneKW float64
 	silent                  bool
+	cover                   area.Cover
 }
 
 // calledArea is three sites, of which the first has taken a call.
@@ -69,22 +71,41 @@ func (a *calledArea) ask() (sites []area.Site) {
 
 func (a *calledArea) call() command.Command { return a.sites[0].AreaCommands[0] }
 
+// review has each site that is not silent ask the others, one after another.
+func (a *calledArea) review() {
+	for at, m := range a.sites {
+		if m.silent {
+			continue
+		}
+		for _, entry := range m.cover.Review(m.known.Name, area.Covered(&m.State, m.known.Name), a.ask(), a.now) {
+			a.apply(at, entry)
+		}
+	}
+	if a.sites[0].silent {
+		return
+	}
+	for _, change := range a.watch.Review("0", a.sites[0].AreaCommands, a.ask(), a.now) {
+		a.apply(0, command.Entry{Redivide: &change})
+		a.apply(0, command.Entry{Redivide: &change}) // as from a leader that did not hear of the first
+	}
+}
+
 // pass lets time go by, and returns the cut that each site then has in force.
 func (a *calledArea) pass(seconds int) (cutsKW []float64) {
 	for range seconds / area.WatchS {
 		for _, d := range a.sites[0].Owed(a.now) {
-			if to := int(d.Site[0] - '0'); !a.sites[to].silent {
+			if to := int(d.Site[0] - '0'); !a.sites[to].silent && !a.sites[0].silent {
 				entry, err := d.Entry("0", "south")
 				require.NoError(a.t, err)
+				if entry.At, entry.ClockScale = a.now, 1; errors.Is(a.sites[to].CheckPart(entry), command.ErrConflict) {
+					continue // The site has covered with that revision. The next review gives a higher one.
+				}
 				a.apply(to, entry)
 				a.apply(0, command.Entry{Ack: new(d.Ack())})
 			}
 		}
 		a.now = a.now.Add(area.WatchS * time.Second)
-		for _, change := range a.watch.Review("0", a.sites[0].AreaCommands, a.ask(), a.now) {
-			a.apply(0, command.Entry{Redivide: &change})
-			a.apply(0, command.Entry{Redivide: &change}) // as from a leader that did not hear of the first
-		}
+		a.review()
 	}
 	for _, m := range a.sites {
 		cutKW := 0.0
@@ -171,7 +192,7 @@ func TestThePartsInForceNeverAddUpToLessThanTheCall(t *testing.T) {
 		for range 200 {
 			switch m := a.sites[dice.IntN(3)]; dice.IntN(10) {
 			case 0:
-				m.silent = !m.silent && m != a.sites[0]
+				m.silent = !m.silent
 			case 1:
 				m.canKW = 250 * dice.Float64()
 				m.offerKW = m.canKW * (0.8 + 0.4*dice.Float64())
@@ -185,4 +206,35 @@ func TestThePartsInForceNeverAddUpToLessThanTheCall(t *testing.T) {
 		redivisions += a.call().Redivisions
 	}
 	assert.Greater(t, redivisions, 200)
+}
+
+func TestSitesCoverForASilentGiverUntilItCutsItsOwnPartAgain(t *testing.T) {
+	a := callArea(t, cut(300), false)
+	a.pass(30)
+	giver := a.sites[0]
+	giver.silent = true
+	assert.InDeltaSlice(t, []float64{100, 100, 100}, a.pass(2), 0.01, "an election moves nothing")
+	cutsKW := a.pass(6)
+	assert.InDelta(t, 300-giver.aloneKW, cutsKW[1]+cutsKW[2], 5)
+	cutsKW = a.pass(600)
+	assert.InDelta(t, 300-giver.aloneKW, cutsKW[1]+cutsKW[2], 3, "nothing is covered twice")
+
+	giver.silent, giver.canKW = false, giver.aloneKW
+	assert.Equal(t, cutsKW, a.pass(20))
+	giver.canKW = 200
+	assert.InDeltaSlice(t, []float64{100, 100, 100}, a.pass(4), 0.01)
+}
+
+func TestNoSiteCoversForAGiverThatItCouldNeverAsk(t *testing.T) {
+	a := callArea(t, cut(300), false)
+	a.pass(30)
+	a.sites[0].silent, a.sites[0].known.Summary = true, nil
+	assert.InDeltaSlice(t, []float64{100, 100, 100}, a.pass(30), 0.01)
+}
+
+func TestNoSiteCoversUnderACeiling(t *testing.T) {
+	a := callArea(t, ceiling(2700), false)
+	a.pass(30)
+	a.sites[0].silent = true
+	assert.InDeltaSlice(t, []float64{100, 100, 100}, a.pass(30), 0.01)
 }

@@ -101,6 +101,14 @@ func (d Delivery) Entry(sender, sendersArea string) (Entry, error) {
 	return Entry{By: bySite(sender), TriedAt: triedAt, Submit: &request, Origin: origin, ReplacedBy: d.ReplacedBy, CallEnd: d.ending(sender)}, nil
 }
 
+// Revised is the change by which a site gives its own part another size, as its next revision.
+func (c Command) Revised(kw float64, here string) Entry {
+	request, origin := c.sized(kw), c.Origin
+	origin.Revision++
+	request.ID, request.Replaces, request.BaselineOf = origin.PartID(), "", ""
+	return Entry{By: bySite(here), Submit: &request, Origin: origin}
+}
+
 func (d Delivery) ending(sender string) Ending {
 	end := Ending{ReplacedAt: fromUnixNano(d.ReplacedUnixNano), Replacement: d.Replacement, Unstarted: d.Unstarted}
 	if d.ReleasedUnixNano != 0 {

@@ -23,6 +23,9 @@ type areaOperator struct {
 	last    *areaCall
 	calls   map[string]*areaCall
 	watch   area.Watch
+	cover   area.Cover
+	// reviewedS is when the site last began a review.
+	reviewedS float64
 }
 
 // areaCall is a command, or the release of one if command is nil. Its fields never change, so other sites may read them.
@@ -32,7 +35,7 @@ type areaCall struct {
 	atS          float64
 }
 
-// startAreaOperator starts the one that calls this site, if any.
+// startAreaOperator starts this site's, if its area is ever called. Only one site's takes the calls.
 func (m *member) startAreaOperator() {
 	name := m.plan.Sites[m.index].Area
 	o := &areaOperator{site: m, calls: map[string]*areaCall{}}
@@ -42,13 +45,17 @@ func (m *member) startAreaOperator() {
 		}
 	}
 	events, taker := m.plan.AreaEvents(name)
-	if events == nil || taker != m.index {
+	if events == nil {
+		return
+	}
+	m.calledBy = o
+	m.every(0.17, area.UrgentWatchS, o.review)
+	if taker != m.index {
 		return
 	}
 	for _, event := range events {
 		m.at(event.AtS, func() { o.enqueue(event.Curtail) })
 	}
-	m.every(0.17, area.WatchS, o.review)
 	m.every(0.07, area.RetryS, o.deliver)
 }
 
@@ -167,15 +174,23 @@ func (o *areaOperator) ask(done func([]area.Site)) {
 	}
 }
 
-// review asks the area's sites, and divides again the calls that need it.
+// review asks the area's sites, divides again the calls that need it, and covers for a silent giver.
 func (o *areaOperator) review() {
-	m, calls := o.site, slices.Clone(o.site.control.log.AreaCommands)
+	m, here, log := o.site, o.site.plan.Sites[o.site.index].Name, &o.site.control.log
+	if m.nowS < o.reviewedS+area.WatchS-area.UrgentWatchS/2 && !area.Urgent(log, here) {
+		return
+	}
+	o.reviewedS = m.nowS
+	calls, parts := slices.Clone(log.AreaCommands), area.Covered(log, here)
 	o.ask(func(sites []area.Site) {
 		if m.serving() == nil {
-			o.watch = area.Watch{}
+			o.watch, o.cover = area.Watch{}, area.Cover{}
 			return
 		}
-		for _, change := range o.watch.Review(m.plan.Sites[m.index].Name, calls, sites, m.siteTime()) {
+		for _, entry := range o.cover.Review(here, parts, sites, m.siteTime()) {
+			m.after(commitS, func() { m.takePart(entry, o.calls[entry.Origin.ID]) })
+		}
+		for _, change := range o.watch.Review(here, calls, sites, m.siteTime()) {
 			m.after(commitS, func() {
 				if m.serving() != nil {
 					_ = m.commit(command.Entry{Redivide: &change}) // It cannot be refused.
@@ -199,9 +214,14 @@ func (o *areaOperator) deliver() {
 				_ = m.commit(command.Entry{Ack: new(delivery.Ack())}) // It cannot be refused.
 			}
 		}
+		entry, err := delivery.Entry(giver, delivery.Request.Area)
+		if err != nil {
+			m.err = cmp.Or(m.err, err)
+			return
+		}
 		m.send(there, func() {
 			there.after(commitS, func() {
-				if there.takePart(giver, delivery, call) {
+				if there.takePart(entry, call) {
 					there.send(m, acknowledge)
 				}
 			})
@@ -209,15 +229,14 @@ func (o *areaOperator) deliver() {
 	}
 }
 
-// takePart records a delivery, and tells the scorer of any change. It reports whether the ledger has it.
-func (m *member) takePart(giver string, delivery command.Delivery, call *areaCall) bool {
+// takePart records a part or its withdrawal, and tells the scorer of any change. It reports whether the ledger has it.
+func (m *member) takePart(entry command.Entry, call *areaCall) bool {
 	leader := m.serving()
-	entry, err := delivery.Entry(giver, delivery.Request.Area)
-	if leader == nil || err != nil {
-		m.err = cmp.Or(m.err, err)
+	if leader == nil {
 		return false
 	}
-	part, now := entry.Submit, m.siteTime()
+	m.calledBy.calls[call.id] = call
+	part, giver, withdraws, now := entry.Submit, entry.Origin.Giver, entry.Origin.Withdrawn, m.siteTime()
 	before, held := m.control.log.HeldPart(giver, call.id)
 	entry.ClockScale, entry.Vetted = 1, true
 	entry.Baseline = leader.loop.Baseline(m.nowS-now.Sub(entry.AskedAt(now)).Seconds(), part.WindowS())
@@ -225,9 +244,9 @@ func (m *member) takePart(giver string, delivery command.Delivery, call *areaCal
 		return false
 	}
 	switch after, _ := m.control.log.HeldPart(giver, call.id); {
-	case delivery.Withdraw && before.Open():
+	case withdraws && before.Open():
 		m.sink.Call(record.Call{Op: record.Release, CommandID: before.ID, SentS: m.nowS - commitS, DoneS: m.nowS, Code: http.StatusOK})
-	case !delivery.Withdraw && after.ID != before.ID:
+	case !withdraws && after.ID != before.ID:
 		told := call.recorded()
 		told.CommandID, told.DoneS = part.ID, m.nowS
 		if held {

@@ -92,3 +92,20 @@ func TestADeeperCallForAnAreaTakesOverWithNoGap(t *testing.T) {
 	assert.GreaterOrEqual(t, steps[1].MeanKW, 8.0, report.Summary())
 	assert.InDelta(t, 135, steps[1].ToS, 0.5)
 }
+
+func TestTheOthersMakeUpASitesShortfallWithinTenSeconds(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]string{
+		"it loses its receivers": "isolate: [site/south-2], from: [site/east-1, site/west-1]",
+		"it falls silent":        "isolate: [site/south-2], from: sites",
+		"it took the call":       "isolate: [site/south-1], from: sites",
+	} {
+		m := busyFleet(t, "{at_s: 70, area: south, curtail: {cut_kw: 88, for_s: 600}}", "{at_s: 105, "+fault+", back_after_s: 25}")
+		m.DurationS = 145
+		report := playFleet(t, m, "", virtual.Options{NoHistory: true})
+		cutsKW := areaCutsKW(report)
+		t.Logf("%s: %.0f", name, cutsKW[104:145])
+		assert.True(t, report.Passed, report.Summary())
+		assert.GreaterOrEqual(t, slices.Min(cutsKW[115:145]), 0.97*88, name)
+	}
+}

@@ -28,6 +28,8 @@ type member struct {
 	// outages counts the losses of power that keep clients away. The latest began at lostS.
 	outages int
 	lostS   float64
+	// calledBy is nil unless its area is called.
+	calledBy *areaOperator
 	// peerLinks has an entry for each site, and siteLinkFaults are those between sites.
 	peerLinks      []*peerLink
 	siteLinkFaults []scenario.LinkFault
