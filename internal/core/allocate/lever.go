@@ -40,7 +40,7 @@ type lever struct {
 
 // Traits are what limits, the offer and status may ask about a lever.
 type Traits struct {
-	// NeedsPeers is set if it works only as far as other sites have leased room. It does nothing while no controller renews the leases.
+	// NeedsPeers is set if it works only as far as other sites have leased room. With no controller, it can only stay in use.
 	NeedsPeers bool
 	// StaysInArea is set if it moves power within the grid area, which meets a ceiling but is no cut.
 	StaysInArea bool

@@ -45,6 +45,7 @@ func (a *Allocator) fallback(order *plan.Order) forecast.Allocation {
 // Stage is the allocation for an aim, and for one with a BaselineAtS also those for plan.Quiet.
 type Stage struct {
 	forecast.Allocation
+	Routing     Routing
 	Quiet, Back *forecast.Allocation
 }
 
@@ -61,7 +62,7 @@ func (a *Allocator) Schedule(aims []plan.Aim) (lastOpen forecast.Allocation, sta
 			lastOpen.Busy[id] = min(max(lastOpen.Busy[id], f.Stuck(p)), len(p.Instances))
 		}
 	}
-	stage, before := all, all
+	stage, before, uses := all, all, a.chosen.uses
 	horizonsS, curveKW := []float64{0}, []float64{f.Site.KW}
 	for at, aim := range aims {
 		if at > 0 && aim.CommandID != aims[at-1].CommandID {
@@ -71,11 +72,12 @@ func (a *Allocator) Schedule(aims []plan.Aim) (lastOpen forecast.Allocation, sta
 		horizonsS = append(horizonsS, aheadS)
 		curveKW = append(curveKW, f.Power(stage, forecast.Settled).Mean)
 		var quiet, back *forecast.Allocation
+		may := a.unsteeredLevers(uses)
 		switch {
 		case aim.CommandID == "" && a.LimitKW == 0:
-			stage = all
+			stage, uses = all, nil
 		case aim.CommandID != "" && aim.CommandID == a.Command.ID && aim.KW == aims[0].KW && aheadS <= settlingS:
-			stage = lastOpen
+			stage, uses = lastOpen, a.commanded.uses
 		default:
 			cooledKW := slices.Clone(curveKW)
 			f.Site.AddCooling(horizonsS, cooledKW)
@@ -85,17 +87,24 @@ func (a *Allocator) Schedule(aims []plan.Aim) (lastOpen forecast.Allocation, sta
 			if aim.BaselineAtS != 0 {
 				aim.KW -= f.BaselineErrorKW(all)
 			}
-			stage = a.stageFor(aim, before, coolingKW)
+			stage, uses = a.stageFor(aim, may, before, coolingKW)
 			if aim.BaselineAtS != 0 {
 				lower := a.quietAim(aim, all)
-				quiet = new(a.stageFor(lower, before, coolingKW))
+				inLull, _ := a.stageFor(lower, may, before, coolingKW)
 				lower.Growth = aim.Growth
-				back = new(a.stageFor(lower, before, coolingKW))
+				afterLull, _ := a.stageFor(lower, may, before, coolingKW)
+				quiet, back = &inLull, &afterLull
 			}
 		}
-		stages = append(stages, Stage{stage, quiet, back})
+		stages = append(stages, Stage{stage, a.ladder.routing(uses), quiet, back})
 	}
 	return lastOpen, stages
+}
+
+// unsteeredLevers are those that a stage may pull after some uses. With no leader to ask for leases, peers renew only those in use.
+func (a *Allocator) unsteeredLevers(before Uses) leverSet {
+	sends := a.ladder.pulled(before, sendsAway) != nil
+	return func(l *lever) bool { return !l.NeedsPeers || sends && sendsAway(l) }
 }
 
 // underLimit lowers an aim to the site's standing limit.
@@ -123,8 +132,8 @@ func (a *Allocator) quietAim(aim plan.Aim, uncut forecast.Allocation) plan.Aim {
 	return aim
 }
 
-// stageFor is the roomiest allocation that meets an aim, when cooling has changed by coolingKW.
-func (a *Allocator) stageFor(aim plan.Aim, before forecast.Allocation, coolingKW float64) forecast.Allocation {
+// stageFor is the roomiest allocation that meets an aim, when cooling has changed by coolingKW, with its use of the levers.
+func (a *Allocator) stageFor(aim plan.Aim, may leverSet, before forecast.Allocation, coolingKW float64) (_ forecast.Allocation, uses Uses) {
 	targetKW := aim.KW - coolingKW - a.f.Site.UnconfirmedKW
 	within := func(tried forecast.Allocation) bool {
 		power := a.f.Power(tried, forecast.Settled)
@@ -140,8 +149,8 @@ func (a *Allocator) stageFor(aim plan.Aim, before forecast.Allocation, coolingKW
 	const spareShare = 0.03 // of the instances beyond the fewest, which must be affordable too
 	var least forecast.Allocation
 	for _, o := range a.ladder.within(firm) {
-		alone := a.ladder.only(o.uses, func(l *lever) bool { return !l.NeedsPeers }) // with no leader, no lease is renewed
-		least = a.f.Fewest(a.ladder.pull(alone), forecast.Settled)
+		uses = a.ladder.only(o.uses, may)
+		least = a.f.Fewest(a.ladder.pull(uses), forecast.Settled)
 		least.Unsteered, least.Growth = true, aim.Growth
 		for id, p := range a.f.Pools {
 			least.Busy[id] -= int(max(-aim.Growth, 0) * float64(max(least.Busy[id]-p.Pinned, 0)))
@@ -153,7 +162,7 @@ func (a *Allocator) stageFor(aim plan.Aim, before forecast.Allocation, coolingKW
 	if aim.Ceiling {
 		least.Growth = ceilingRise
 	}
-	return roomiest(least, a.everything(), within)
+	return roomiest(least, a.everything(), within), uses
 }
 
 // drainingW is what the instances that are closed between two allocations still draw drainS later. Nodes without plans keep

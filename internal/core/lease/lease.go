@@ -17,6 +17,8 @@
 //   - A new leader does not know what the last one granted. Until all of that has lapsed, it only renews what each peer still holds.
 //   - A granter may lower a grant at once, and its routers and gates may decline any request. A lease is a plan, not a promise of service.
 //   - A lease is a rate of work. Each end holds its own routers to it with a Budget, so neither relies on the other's count.
+//   - A lease that is in use outlives its holder's controllers. The granter then renews it unasked, like any other, and alone keeps count.
+//     Routers do not hear if it shrinks or ends, so they go by the granter's verdict on each request.
 //   - Each peer's reserve for moved answers is an equal part of the granter's room, whoever asks. So all may use theirs at once.
 package lease
 
@@ -127,6 +129,16 @@ func (d *Demand) Terms(yield func(Terms, float64) bool) {
 			return
 		}
 	}
+}
+
+// ByUse is the ask that a granter makes in the name of a holder that has stopped asking, but goes on sending.
+// It claims to hold nothing, since the room that the holder once had may have gone to another.
+func (a *Ask) ByUse() *Ask {
+	again := Ask{To: a.To, SentS: a.SentS, Pools: slices.Clone(a.Pools), Cutting: a.Cutting}
+	for at := range again.Pools {
+		again.Pools[at].Held = 0
+	}
+	return &again
 }
 
 // Demands leaves out any that repeats a pool, or has a figure that is negative or not finite.

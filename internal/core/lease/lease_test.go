@@ -211,3 +211,19 @@ func TestNoRoomIsCountedTwice(t *testing.T) {
 		assert.InDelta(t, room, fullest, 1, "seed %d", seed)
 	}
 }
+
+func TestALeaseThatIsRenewedByUseNeverGetsBackRoomThatAnotherHolds(t *testing.T) {
+	need := func(held float64) *lease.Ask {
+		return &lease.Ask{Pools: []lease.Demand{{Pool: fleet.Large, Load: forecast.Load{Requests: demand}, Need: 1, Held: held}}}
+	}
+	g, last := lease.NewGranter(-10), need(1)
+	granted := func(atS float64, site string, ask *lease.Ask) float64 {
+		return g.Grant(atS, site, ask, peers, capacity).Pools[0].Load.Requests
+	}
+	require.InDelta(t, demand, granted(0, "silent", last), 1e-9)
+	assert.InDelta(t, demand, granted(3, "silent", last.ByUse()), 1e-9)
+	assert.InDelta(t, room-demand, granted(7, "other", need(0)), 1e-9, "the renewal is counted")
+
+	require.InDelta(t, demand, granted(9, "other", need(0.5)), 1e-9, "it has lapsed")
+	assert.InDelta(t, room-demand, granted(10, "silent", last.ByUse()), 1e-9)
+}

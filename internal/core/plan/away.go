@@ -2,6 +2,7 @@ package plan
 
 import (
 	"math"
+	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 )
@@ -47,6 +48,9 @@ type Allowance struct {
 	LongTurns bool
 }
 
+// Uncounted is the Allowance of routers that leave the count to the other end of the lease.
+var Uncounted = Allowance{NewS: math.MaxFloat32, MovedS: math.MaxFloat32}
+
 // Work is engine time under a lease: that of new requests, and that of moved answers.
 type Work struct {
 	_            struct{} `cbor:",toarray"`
@@ -83,11 +87,26 @@ func (a *Away) TrimAfter(ageS float64) Trim {
 }
 
 // Away is nil if no peer has room in the pool. It holds for as long as its leases do, even once the plan is stale.
-func (h Held) Away(pool fleet.Pool) *Away {
+// If the schedule goes on sending work away, the leases have no end: a peer renews them while they are used, and alone keeps count.
+func (h Held) Away(nowS float64, pool fleet.Pool) *Away {
 	if h.Plan == nil {
 		return nil
 	}
-	return h.Plan.Away[pool]
+	planned := h.Plan.Away[pool]
+	if planned == nil || h.Plan.Schedule == nil || !h.Unsteered(nowS) {
+		return planned
+	}
+	from, to, part := h.Plan.Schedule.at(h.scheduleS(nowS))
+	if from.AwayShare+from.ContextShare == 0 {
+		return planned
+	}
+	away := *planned
+	away.Share, away.ContextShare = float32(between(from.AwayShare, to.AwayShare, part)), float32(between(from.ContextShare, to.ContextShare, part))
+	away.Leases = slices.Clone(away.Leases)
+	for at := range away.Leases {
+		away.Leases[at].ForS, away.Leases[at].Allowance = math.MaxFloat32, Uncounted
+	}
+	return &away
 }
 
 // Hosts lists the sites whose requests a pool takes. With no leader to watch the site's limits, it takes none.

@@ -30,6 +30,8 @@ type Stage struct {
 	Moves Moves `cbor:",omitempty"`
 	// WaitShare of the requests that can wait are held back.
 	WaitShare float32 `cbor:",omitempty"`
+	// AwayShare and ContextShare are Away's. They are 0 unless work has been leaving ever since the plan.
+	AwayShare, ContextShare float32 `cbor:",omitempty"`
 	// Quiet is set if the command's baseline has yet to be measured.
 	Quiet *Quiet `cbor:",omitempty"`
 }

@@ -2,7 +2,6 @@ package planner
 
 import (
 	"maps"
-	"math"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/lease"
@@ -74,7 +73,7 @@ func (p *Planner) planAllowances(nowS float64, pool *pool, hosted plan.Hosted) {
 		room, known := ps.granter.InForce(nowS, other.Site, pool.name)
 		allowance := p.allowance(report.Lease{Site: other.Site, Pool: pool.name, Granted: true}, room)
 		if !known { // until the peer's next ask, only its own leader keeps count
-			allowances[other.Site] = plan.Allowance{NewS: math.MaxFloat32, MovedS: math.MaxFloat32}
+			allowances[other.Site] = plan.Uncounted
 		} else if room.Load.Requests+room.Reserve.Requests > 0 {
 			allowances[other.Site] = allowance
 		}

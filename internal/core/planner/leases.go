@@ -37,7 +37,7 @@ func (p *Planner) asksIn(nowS float64, in scope) []lease.Ask {
 	}
 	var demands []lease.Demand
 	for id, pool := range p.pools {
-		if load := p.movable(id, in); p.work(pool.name, load) > 0 {
+		if load := p.askedFor(id, in); p.work(pool.name, load) > 0 {
 			demand := p.demandOf(pool, in)
 			demand.Load, demand.Need = load, p.need(pool, in)
 			demands = append(demands, demand)
@@ -46,6 +46,27 @@ func (p *Planner) asksIn(nowS float64, in scope) []lease.Ask {
 	return ps.Holders[in].Asks(nowS, sites, demands, p.work, func(site string, pool fleet.Pool) float64 {
 		return ps.linkedShare(site, p.poolNamed(pool).FirstS) * ps.named(site).takenShare()
 	})
+}
+
+// noteAllHeard keeps the load as it was, once routers fall silent while work is leaving. Those beyond a partition go on sending it.
+func (p *Planner) noteAllHeard() {
+	ps := &p.peers
+	if len(ps.links) < ps.Routers && p.order != nil {
+		return
+	}
+	ps.Routers = len(ps.links)
+	for id := range ps.Arrivals {
+		ps.Arrivals[id].AllHeard = p.movable(id, distant)
+	}
+}
+
+// askedFor is the load that may leave a pool for the peers in a scope, with that of the routers which have fallen silent.
+func (p *Planner) askedFor(id int, in scope) forecast.Load {
+	load, allHeard, name := p.movable(id, in), p.peers.Arrivals[id].AllHeard, p.pools[id].name
+	if in == distant && len(p.peers.links) < p.peers.Routers && p.work(name, allHeard) > p.work(name, load) {
+		return allHeard
+	}
+	return load
 }
 
 // need is the share of a pool's movable load that must have room in a scope now, for the limits or for an overload.
@@ -85,6 +106,7 @@ func (p *Planner) Asked(nowS float64, from string, ask *lease.Ask) (lease.Grant,
 	}
 	reason, roomShares := "", map[fleet.Pool]float64{}
 	clear(asker.asked)
+	asker.lastAsk, asker.grantedS = ask, nowS
 	if ask.Cutting {
 		asker.cutsUntilS = nowS + lease.TermS
 	}
@@ -113,6 +135,24 @@ func (p *Planner) Asked(nowS float64, from string, ask *lease.Ask) (lease.Grant,
 		grant.Reason = "it has a cut in force or about to start, or does not hear from its machines"
 	}
 	return grant, true
+}
+
+func (ps *peers) noteGuests(nowS float64, charges []report.Charge) {
+	for _, charge := range charges {
+		if other := ps.named(charge.Lease.Site); other != nil && charge.Lease.Granted {
+			other.guestS = nowS
+		}
+	}
+}
+
+// renewUsedLeases asks in the name of each peer whose guests still come though its asks have stopped, as when it has no controller.
+func (p *Planner) renewUsedLeases(nowS float64) {
+	const missedS = 4 * lease.RenewS
+	for _, other := range p.peers.others {
+		if other.lastAsk != nil && other.guestS > other.grantedS+missedS {
+			p.Asked(nowS, other.Site, other.lastAsk.ByUse())
+		}
+	}
 }
 
 func (p *Planner) guestRoom(nowS float64) []float64 {

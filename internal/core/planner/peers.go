@@ -43,6 +43,8 @@ type peerMemory struct {
 	// Arrivals has one entry a pool, with sums over SpanS.
 	Arrivals []poolArrivals
 	SpanS    float64
+	// Routers is how many there were at poolArrivals.AllHeard.
+	Routers int `cbor:",omitempty"`
 	// NeighboursKW is forecast.Site's.
 	NeighboursKW float64
 	// GuestsKW is the most that guests from other areas have lately added to the baseline.
@@ -59,6 +61,9 @@ type peer struct {
 	suspendedUntilS float64
 	// asked has one entry a pool, from its last ask.
 	asked []forecast.Load
+	// lastAsk was answered or renewed at grantedS. Routers last told of a guest of its at guestS.
+	lastAsk          *lease.Ask
+	grantedS, guestS float64
 	// cutsUntilS is when its last word that it has a cut lapses.
 	cutsUntilS float64
 }
@@ -128,6 +133,7 @@ func (p *Planner) Router(nowS float64, router report.Router) {
 		p.learnUnserved(&router.Fleet.Unserved[at])
 	}
 	ps.budgets.hear(nowS, router.Name, router.Fleet)
+	ps.noteGuests(nowS, router.Fleet.Charges)
 	if ps.links == nil {
 		ps.links = map[string][]report.Link{}
 	}
@@ -199,6 +205,7 @@ func (p *Planner) describePeers(nowS float64) {
 		p.describeAway(pool)
 	}
 	p.followNeighbours(nowS)
+	p.noteAllHeard()
 }
 
 // roomIn sums a pool's leases in one scope.
@@ -291,6 +298,7 @@ func (p *Planner) planPeers(nowS float64, routing *allocate.Routing, next *plan.
 	if ps.granter == nil {
 		ps.granter = lease.NewGranter(nowS)
 	}
+	p.renewUsedLeases(nowS)
 	ps.needed = p.allocator.ToLease()
 	p.traffic.learner.Absent = routing.OtherAreas+routing.Contexts+routing.SameArea > 0
 	next.Away, next.Hosted = map[fleet.Pool]*plan.Away{}, plan.Hosted{}

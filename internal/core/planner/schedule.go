@@ -31,6 +31,7 @@ func (p *Planner) Schedule(aims []plan.Aim) plan.Schedule {
 	for at, a := range allocations {
 		stage := plan.Stage{AtS: aims[at].AtS, CommandID: aims[at].CommandID, Open: open(a.Allocation), Moves: p.named(a.Moves)}
 		stage.WaitShare = float32(p.allocator.WaitShare(a.Moves))
+		stage.AwayShare, stage.ContextShare = float32(a.Routing.OtherAreas), float32(a.Routing.Contexts)
 		tighter := func(a *forecast.Allocation) *plan.Quiet {
 			quiet := &plan.Quiet{Open: open(*a), Moves: p.named(a.Moves), WaitShare: float32(p.allocator.WaitShare(a.Moves))}
 			for group, share := range stage.Open {

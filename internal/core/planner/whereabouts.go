@@ -73,6 +73,8 @@ type poolArrivals struct {
 	TooLongS, ShortS float64
 	// GuestsBeforeCut is the guests' load when no neighbour last had a cut.
 	GuestsBeforeCut forecast.Load
+	// AllHeard is the load that could leave the area when the planner last heard from all its routers.
+	AllHeard forecast.Load `cbor:",omitzero"`
 }
 
 func (a *poolArrivals) fade(elapsedS float64) {

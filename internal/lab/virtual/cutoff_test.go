@@ -3,6 +3,7 @@
 package virtual_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -38,4 +39,17 @@ func TestAnAreasCallOutlivesTheSiteThatTookIt(t *testing.T) {
 	}
 	assert.InDelta(t, 30, sites["south-1"].at(158).TargetKW+sites["south-2"].at(158).TargetKW, 1)
 	t.Log(report.Summary())
+}
+
+func TestWorkGoesOnLeavingWithNoControllerUntilTheCutEnds(t *testing.T) {
+	t.Parallel()
+	m := busyFleet(t, "{at_s: 70, site: south-1, curtail: {cut_kw: 60, for_s: 80}}", "{at_s: 90, site: south-1, kill: controllers, back_after_s: 25}",
+		"{at_s: 130, site: south-1, kill: controllers}")
+	m.DurationS = 230
+	report, sites := watchFleet(t, m)
+	assert.True(t, report.Passed, report.Summary())
+	south := report.Sites[0]
+	assert.GreaterOrEqual(t, south.BeforeKW-slices.Max(south.Report.PowerKW[85:150]), 0.95*60, "alone it cuts under 40 kW")
+	assert.NotEmpty(t, sites["east-1"].at(145).Peers[0].Granted)
+	assert.Empty(t, sites["east-1"].at(229).Peers[0].Granted, "a lease that is no longer used lapses")
 }

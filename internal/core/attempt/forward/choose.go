@@ -27,7 +27,7 @@ func (s *Sender) away() *plan.Away {
 	if s.job.IsGuest() {
 		return nil
 	}
-	return s.job.Site.Plan().Away(s.job.Pool())
+	return s.job.Site.Plan().Away(s.job.NowS, s.job.Pool())
 }
 
 // ByPlan returns the peer to ask in place of a search at home, or nil. A new request goes if the plan says so, and so does one that another peer has dropped.
