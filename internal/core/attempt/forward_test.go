@@ -236,3 +236,34 @@ func TestASiteThatIsWellOverItsTargetSendsEvenTheLongestPromptsAway(t *testing.T
 		assert.Equal(t, want, s.begin(attempt.Spec{PromptTokens: 60_000, MayRunIn: fleet.Anywhere}).Site())
 	}
 }
+
+func TestMovedAnswersGoToTheReservesOfASiteThatSendsAllItCan(t *testing.T) {
+	moved := func(share float32) (away int) {
+		s := newSender()
+		for range 100 {
+			s.sendAway(1, plan.Lease{Site: east.Site, Share: 1, ForS: 4, Allowance: ample})
+			r := s.begin(anywhere)
+			r.Forwarded(s.nowS, wire.Verdict{Model: big})
+			s.sendAway(share, plan.Lease{Site: west.Site, Share: 0.5, ForS: 4, Allowance: ample})
+			if r.Failed(s.nowS, event.Failure{Cause: fleet.CauseLinkSilent}, event.Progress{Model: &big, Tokens: 10}); r.Site() == west.Site && r.State == forwarding {
+				away++
+			}
+		}
+		return away
+	}
+	assert.Equal(t, 100, moved(1))
+	assert.InDelta(t, 25, moved(0.25), 15, "a site that needs no more sent away takes its share home")
+}
+
+func TestAnAnswerThatWasWithholdingACallComesHomeWithTimeToSpare(t *testing.T) {
+	for tools, wantS := range map[bool]float64{true: 1.9, false: 0.3} {
+		s, spec := newSender(), anywhere
+		s.sendAway(1, plan.Lease{Site: east.Site, Share: 1, ForS: 4, Allowance: ample})
+		spec.Traits.Tools = tools
+		r := s.begin(spec)
+		r.Forwarded(s.nowS, wire.Verdict{Model: big})
+		s.nowS += 2.7
+		r.Failed(s.nowS, event.Failure{Cause: fleet.CauseLinkSilent}, event.Progress{Model: &big, Tokens: 10})
+		assert.InDelta(t, wantS, r.Proposal.FirstLeftS, 0.05)
+	}
+}

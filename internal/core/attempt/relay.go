@@ -21,7 +21,7 @@ func (r *Request) relaySource(relay action.Relay) {
 	j := &r.job
 	relay.Source, relay.Silences, relay.Hold = j.Source, r.history.Silences(), r.record.Hold()
 	relay.Need = j.NeedOn(j.Source.Model)
-	relay.Need.Overloaded = r.search.Overloaded()
+	relay.Need.Overloaded, relay.Need.Lasts = r.search.Overloaded(), j.Source.Site != "" && j.Lasts()
 	if r.renewing = r.record != nil; r.renewing {
 		relay.Renewal = r.record.Renewal(relay.Commit)
 	}
@@ -72,6 +72,7 @@ func (r *Request) failed(failure event.Failure, progress event.Progress, forS fl
 	switch {
 	case j.Source.Site != "":
 		r.sender.LinkFailed()
+		j.ExcuseWithheld()
 		r.moveFromPeer()
 	case failedBefore && failure.Cause != fleet.CauseLinkSilent: // a gate also closes the stream when another client joins the run
 		r.failedAgain()

@@ -51,6 +51,14 @@ func (c *Curve) Drop(point Point, capped bool) int {
 	return drop + max(int(point-last)-int(0.5+pointsPerOctave/2*left*left), 0)*2*dropsPerHalving/pointsPerOctave
 }
 
+// Outlasts is the chance that an answer which has made so many tokens will make so many more. maxTokens is 0 if it has no cap.
+func (c *Curve) Outlasts(tokens, more, maxTokens int) float32 {
+	if 0 < maxTokens && maxTokens < tokens+more {
+		return 0
+	}
+	return Share(c.Drop(PointOf(tokens+more), maxTokens > 0) - c.Drop(PointOf(tokens), maxTokens > 0))
+}
+
 // Settled reports whether most answers are seen to end within the evidence.
 func (c *Curve) Settled() bool { return c.Seen > 0 && Share(int(c.Drops[c.Seen-1])) <= settledShare }
 

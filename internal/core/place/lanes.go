@@ -25,8 +25,9 @@ type lanes struct {
 	// brief is nil unless some requests run alone on the instances that are Closed. awake lists those of them that have answers.
 	brief     *plan.Brief
 	awake     []int32
-	overflow  [][]*instance // built at first use, as are awake and emptiest
+	overflow  [][]*instance // built at first use, as are awake, emptiest and surge
 	emptiest  []*instance
+	surge     *[lifeCount][][]*instance
 	market    market
 	crowded   float64
 	anyCapped bool

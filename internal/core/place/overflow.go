@@ -136,6 +136,9 @@ func (s *Search) overflow(nowS float64) *instance {
 	if s.request.Recovery != nil {
 		size = recoveryBands
 	}
+	if s.inSurge() {
+		order = s.surgeOrder(nowS, order)
+	}
 	switch {
 	case s.hurriedS == 0 && nowS > s.beganS+s.busyS(size): // the empty instances have their turn in order, however late that comes
 		s.hurriedS = nowS

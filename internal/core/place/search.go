@@ -58,6 +58,8 @@ type Recovery struct {
 	Pressed bool
 	// Unproven is set if only its client says that it began. It then asks the open lanes first, as new work does.
 	Unproven bool
+	// InSurge is set if so many answers move with it that they need much of the pool.
+	InSurge bool
 }
 
 // contextTokens is what an engine would have to read.
@@ -92,7 +94,7 @@ type Candidate struct {
 	// Avoided says that its gate failed a moment ago.
 	Avoided bool
 	// EndsRound says that no other should be asked with it. It seems empty, so it is likely to accept. Spare reservations on the empty
-	// instances that come next would turn other requests away from those, and have them wake still more.
+	// instances that come next would turn other requests away from those, and have them wake still more. In a surge that holds for all.
 	EndsRound bool
 	// Overloaded says that requests for its pool have just been refused altogether.
 	Overloaded bool
@@ -325,7 +327,7 @@ func (s *Search) offer(nowS float64, chosen *instance, from source) Candidate {
 	candidate.Home, candidate.Grouped = from == fromHome || from == fromPrices && chosen == s.context.home, from == fromOpening
 	candidate.LastResort, candidate.Further = from >= fromLastResort, s.last.proposals > len(blindWindows)
 	candidate.Avoided = from == fromAvoided
-	candidate.EndsRound = from == fromOverflow && s.overflowed.cost >= empty && s.hurriedS == 0
+	candidate.EndsRound = from == fromOverflow && (s.overflowed.cost >= empty || s.inSurge()) && s.hurriedS == 0
 	candidate.Keep, candidate.Overloaded = s.context.keep, nowS < s.pool.overloadedUntilS
 	if s.request.Guest {
 		candidate.Overloaded = nowS < s.pool.overloadedUntilS-overloadedS+noGuestsS

@@ -23,6 +23,8 @@ type Wants struct {
 	MayQueue, FromQueue bool
 	// ClientUnchecked says that an isolated router must hear from the client before it starts a run.
 	ClientUnchecked bool
+	// InSurge is place.Recovery's.
+	InSurge bool
 	// StartByS is the last moment at which the run may start.
 	StartByS float64
 	// GuestTerms is nil but for a guest. GuestRun, if set, is the id that the guest's own site has recorded for the run.

@@ -36,6 +36,7 @@ func (s *Search) describe() (place.Request, admit.Proposal) {
 	if begun := j.Progress.Model; begun != nil {
 		request.Recovery = &place.Recovery{
 			Pool: begun.Pool, Model: begun.Name, Revision: begun.Revision, Tokens: j.Progress.Tokens, Pressed: j.Pressed(), Unproven: !j.Accepted(),
+			InSurge: s.wants.InSurge,
 		}
 	}
 	if s.phase == seekingWorker {
@@ -93,7 +94,7 @@ func (s *Search) send(a *ask) {
 	proposal.Expect, proposal.Earlier = candidate.Expect, j.Cached.Read.In(candidate.Member.Instances[candidate.Index].Pool)
 	proposal.Overloaded = candidate.Overloaded || proposal.Recovery && s.wants.FoundNoRoom
 	proposal.Stalled = proposal.Recovery && (s.wants.Evicted || j.TokenlessS() > fleet.RecoveryGapS)
-	proposal.Further = proposal.Stalled && candidate.Further
+	proposal.Further = proposal.Stalled && (candidate.Further || s.wants.InSurge) // the other answers would take any slack that was kept
 	proposal.Peers = j.Site.Overdue.OfPeers(j.NowS, candidate)
 	proposal.PlanVersion = j.Site.Plan().Version()
 	proposal.Packed = j.Packs() || proposal.Recovery && j.IsGuest() // a guest has only one search, so it cannot be choosy

@@ -71,6 +71,9 @@ func (s *Sender) byShare(away *plan.Away, nearby bool) *peers.Peer {
 			share += trim.Share
 		}
 	}
+	if j.Begun() && float64(share) >= leasedShare { // all that can is leaving, so it has the reserves, and keeps no instance awake here
+		return chosen
+	}
 	if drawn >= min(float64(share), leasedShare) {
 		return nil
 	}

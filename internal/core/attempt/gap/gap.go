@@ -37,6 +37,8 @@ type Need struct {
 	Overloaded bool
 	// HandedOver is set if a prefill worker would read the context.
 	HandedOver bool
+	// Lasts is set if the answer runs at a peer, and may well go on for minutes.
+	Lasts bool
 }
 
 // S is the need of a stream whose link fell silent at silentFromS. contextTokens is 0 until the stream's first token, and
@@ -81,6 +83,8 @@ func (n Need) PeerSilenceS(silentFromS float64, contextTokens int) float64 {
 		return tooLongS
 	case spareS < wire.UrgentPeerSilenceS:
 		return wire.UrgentPeerSilenceS
+	case n.Lasts: // it keeps awake any instance that it gets, so it must not be left the scraps of room on all of them
+		return wire.LeastPeerSilenceS
 	default:
 		return numeric.Clamp(spareShare*spareS, wire.LeastPeerSilenceS, wire.MostPeerSilenceS)
 	}

@@ -95,6 +95,22 @@ func (j *Job) NeedOn(served wire.Model) gap.Need {
 	return need
 }
 
+// ExcuseWithheld is for an answer whose link to a peer has failed. One that had paused well before that was withholding a tool call,
+// so its gap counts only from the link's silence. With no time left, it would keep its next instance from reading anything else.
+func (j *Job) ExcuseWithheld() {
+	const pausedS = 0.5
+	if silentFromS := j.NowS - wire.MostPeerSilenceS; j.Begun() && j.Traits.Tools && j.ProgressS < silentFromS-pausedS {
+		j.ProgressS = silentFromS
+	}
+}
+
+// Lasts reports whether the answer may well go on for minutes.
+func (j *Job) Lasts() bool {
+	const minuteTokens, wellShare = 2000, 0.2
+	sight := j.Foresee()
+	return sight.Profile.Curve.Outlasts(j.Progress.Tokens, minuteTokens, j.MaxTokens) > wellShare
+}
+
 // SpareS is what is left of the recovery gap beyond that need.
 func (j *Job) SpareS(served wire.Model) float64 {
 	need := j.NeedOn(served)

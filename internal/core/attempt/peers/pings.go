@@ -163,6 +163,11 @@ func (p *Peer) justLost() bool {
 // JustLostAny reports whether that holds for any peer.
 func (s *Set) JustLostAny() bool { return slices.ContainsFunc(s.all, (*Peer).justLost) }
 
+// JustLostAll reports whether that holds for a peer, and no site of another area is left to take its answers.
+func (s *Set) JustLostAll(nowS float64) bool {
+	return s.JustLostAny() && !slices.ContainsFunc(s.all, func(p *Peer) bool { return !fleet.InArea.Permits(s.here, p.Location) && p.Usable(nowS, true) })
+}
+
 // JustLostNeighbour is the same for the peers of this area. Clients go to the nearest site, so all of that peer's answers are about to come here.
 func (s *Set) JustLostNeighbour() bool {
 	return slices.ContainsFunc(s.all, func(p *Peer) bool { return fleet.InArea.Permits(s.here, p.Location) && p.justLost() })
