@@ -267,3 +267,14 @@ func TestAnAnswerThatWasWithholdingACallComesHomeWithTimeToSpare(t *testing.T) {
 		assert.InDelta(t, wantS, r.Proposal.FirstLeftS, 0.05)
 	}
 }
+
+func TestAContextThatIsTooLongForTheGapLeavesFirstOnceAllPeersAreSilent(t *testing.T) {
+	s := newSender()
+	r := s.begin(anywhere)
+	r.Forwarded(s.nowS, wire.Verdict{Model: big})
+	patienceS := func() float64 { return r.Need.PeerSilenceS(s.nowS, 60_000) }
+	s.nowS += 0.3
+	assert.InDelta(t, wire.UrgentPeerSilenceS, patienceS(), 0)
+	s.Peers.LinkUp(west.Site, peerTripS)
+	assert.Greater(t, patienceS(), wire.LeastPeerSilenceS, "one link may only have lost a packet twice")
+}

@@ -21,7 +21,10 @@ func (r *Request) relaySource(relay action.Relay) {
 	j := &r.job
 	relay.Source, relay.Silences, relay.Hold = j.Source, r.history.Silences(), r.record.Hold()
 	relay.Need = j.NeedOn(j.Source.Model)
-	relay.Need.Overloaded, relay.Need.Lasts = r.search.Overloaded(), j.Source.Site != "" && j.Lasts()
+	relay.Need.Overloaded = r.search.Overloaded()
+	if j.Source.Site != "" {
+		relay.Need.Lasts, relay.Need.Peers = j.Lasts(), r.Router.Peers
+	}
 	if r.renewing = r.record != nil; r.renewing {
 		relay.Renewal = r.record.Renewal(relay.Commit)
 	}

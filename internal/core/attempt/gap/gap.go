@@ -37,8 +37,10 @@ type Need struct {
 	Overloaded bool
 	// HandedOver is set if a prefill worker would read the context.
 	HandedOver bool
-	// Lasts is set if the answer runs at a peer, and may well go on for minutes.
+	// Lasts is set if the stream comes from a peer, and its answer may well go on for minutes.
 	Lasts bool
+	// Peers is set for any stream from a peer. Its AllSilent says that several links are silent together, which no lost packet explains.
+	Peers interface{ AllSilent() bool }
 }
 
 // S is the need of a stream whose link fell silent at silentFromS. contextTokens is 0 until the stream's first token, and
@@ -76,12 +78,13 @@ func (n Need) RestartS(contextTokens int) float64 {
 func (n Need) PeerSilenceS(silentFromS float64, contextTokens int) float64 {
 	// All of a link's answers move at once. Each waits for a share of the time that it can spare, so that the longest find room first.
 	// One that is too long for the gap has only a cache or the link's return to hope for. It outlasts a packet that is lost twice.
+	// But if all answers are about to come home, it needs an empty instance before they have taken every one.
 	const spareShare, tooLongS = 0.34, 0.7
 	needS := n.S(silentFromS, contextTokens)
 	switch spareS := fleet.RecoveryGapS - needS; {
-	case needS == 0:
+	case needS == 0 && (n.Peers == nil || !n.Peers.AllSilent()):
 		return tooLongS
-	case spareS < wire.UrgentPeerSilenceS:
+	case needS == 0, spareS < wire.UrgentPeerSilenceS:
 		return wire.UrgentPeerSilenceS
 	case n.Lasts: // it keeps awake any instance that it gets, so it must not be left the scraps of room on all of them
 		return wire.LeastPeerSilenceS

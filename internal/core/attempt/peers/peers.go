@@ -3,6 +3,8 @@
 package peers
 
 import (
+	"sync/atomic"
+
 	"github.com/ebbgate/ebbgate/internal/core/attempt/job"
 	"github.com/ebbgate/ebbgate/internal/core/attempt/local"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
@@ -22,6 +24,8 @@ type Set struct {
 	arrivals, unserved []report.Arrivals
 	// resumable counts the answers that their clients could take to another site.
 	resumable map[censusKey]int
+	// allSilentS has the bits of the time, on the awake clock, from which AllSilent holds unless another ping is answered. It is 0 for never.
+	allSilentS atomic.Uint64
 }
 
 // Peer is a router's view of one other site. It stays the same value for as long as the site is trusted.

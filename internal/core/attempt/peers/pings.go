@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"math"
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
@@ -68,11 +69,21 @@ func (s *Set) PingAnswered(site, address string, roundTripS float64) {
 	p.tripsS = append(slices.Delete(p.tripsS, 0, max(len(p.tripsS)+1-roundTripPings, 0)), roundTripS)
 	leastS := slices.Min(p.tripsS)
 	p.up, p.heardS, p.link.RoundTripS = true, s.site.Senses.AwakeS(), float32(leastS)
+	s.allSilentS.Store(0)
+	if slices.ContainsFunc(s.all, func(other *Peer) bool { return other != p && other.up }) {
+		s.allSilentS.Store(math.Float64bits(p.heardS + s.site.SiteS(quietS)))
+	}
 	link := p.hear(address)
 	// A router that is short of CPU may have caused the stall itself.
 	if roundTripS > leastS+s.site.SiteS(stallS) && !p.steady() && !s.site.Senses.Strained() {
 		p.stall(link, p.heardS-roundTripS)
 	}
+}
+
+// AllSilent reports whether the links to two or more peers have fallen silent together, and no other is left. Any goroutine may call it.
+func (s *Set) AllSilent() bool {
+	fromS := math.Float64frombits(s.allSilentS.Load())
+	return fromS != 0 && s.site.Senses.AwakeS() > fromS
 }
 
 // hear returns the link that has just answered, and forgets those to routers that have long been gone.
