@@ -278,3 +278,11 @@ func TestAContextThatIsTooLongForTheGapLeavesFirstOnceAllPeersAreSilent(t *testi
 	s.Peers.LinkUp(west.Site, peerTripS)
 	assert.Greater(t, patienceS(), wire.LeastPeerSilenceS, "one link may only have lost a packet twice")
 }
+
+func TestALastingAnswerLeavesASilentLinkBeforeOtherShortContexts(t *testing.T) {
+	s := newSender()
+	r := s.begin(anywhere)
+	r.Forwarded(s.nowS, wire.Verdict{Model: big})
+	assert.Greater(t, r.Need.PeerSilenceS(s.nowS, 500), wire.LeastPeerSilenceS+0.2)
+	assert.InDelta(t, wire.LeastPeerSilenceS, r.Need.PeerSilenceS(s.nowS, 2500), 0)
+}

@@ -24,6 +24,8 @@ const (
 	HopelessS = placingS + readingFactor*(fleet.RecoveryGapS-soonestS)
 	// roomS is the wait for room in an overloaded pool.
 	roomS = 1.25
+	// LastingTokens take about a minute. An answer that has made so many is likely to make as many more.
+	LastingTokens = 2000
 )
 
 // Need describes one answer as of the start of a stream. Any goroutine may use it.
@@ -86,7 +88,7 @@ func (n Need) PeerSilenceS(silentFromS float64, contextTokens int) float64 {
 		return tooLongS
 	case needS == 0, spareS < wire.UrgentPeerSilenceS:
 		return wire.UrgentPeerSilenceS
-	case n.Lasts: // it keeps awake any instance that it gets, so it must not be left the scraps of room on all of them
+	case n.Lasts, contextTokens > n.ContextTokens+LastingTokens: // it keeps any instance awake, so it must not be left scraps of room on all
 		return wire.LeastPeerSilenceS
 	default:
 		return numeric.Clamp(spareShare*spareS, wire.LeastPeerSilenceS, wire.MostPeerSilenceS)

@@ -104,11 +104,11 @@ func (j *Job) ExcuseWithheld() {
 	}
 }
 
-// Lasts reports whether the answer may well go on for minutes.
+// Lasts reports whether answers of the request's kind have often been seen to go on for minutes.
 func (j *Job) Lasts() bool {
-	const minuteTokens, wellShare = 2000, 0.2
-	sight := j.Foresee()
-	return sight.Profile.Curve.Outlasts(j.Progress.Tokens, minuteTokens, j.MaxTokens) > wellShare
+	const oftenShare = 0.2
+	curve := j.Foresee().Profile.Curve
+	return curve.Seen > 0 && curve.Outlasts(j.Progress.Tokens, gap.LastingTokens, j.MaxTokens) > oftenShare
 }
 
 // SpareS is what is left of the recovery gap beyond that need.
