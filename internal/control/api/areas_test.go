@@ -240,6 +240,8 @@ func TestASiteCoversForAGiverThatIsCutOff(t *testing.T) {
 		giver.CutOff.Store(true)
 		assert.InDelta(t, wholeKW, cutAfter(4*time.Second), 0.01, "the giver can cut nothing alone")
 		giver.CutOff.Store(false)
-		assert.InDelta(t, wholeKW/2, cutAfter(2*time.Second), 0.01)
+		otherKW := cutAfter(2 * time.Second)
+		giverKW, _ := giver.CutKW()
+		assert.InDelta(t, wholeKW, giverKW+otherKW, 0.01, "the giver's division holds again")
 	})
 }

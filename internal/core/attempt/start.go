@@ -127,7 +127,7 @@ func (r *Request) wants() acquire.Wants {
 		Purpose: r.purpose, Lessons: r.history.Lessons(), StartByS: r.startByS(),
 		MayQueue: r.mayQueue() && r.ticket.HasQueue(), FromQueue: r.mayQueue() && r.job.Waited(),
 		ClientUnchecked: r.purpose == job.Replacement && !r.history.ClientPresent() && r.guest == nil,
-		InSurge:         r.purpose == job.Replacement && (r.Router.Peers.JustLostAll(r.job.NowS) || r.history.MovesInACrowd()),
+		InSurge:         r.purpose == job.Replacement && r.Router.Peers.JustLostAll(r.job.NowS),
 	}
 	if r.guest != nil {
 		wants.GuestTerms, wants.GuestRun = r.guest.Terms(), r.guest.Run()

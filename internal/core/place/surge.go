@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// A site that loses all its peers, or much of itself, needs nearly every instance to read the answers that move. An instance then
+// A site that loses all its peers needs nearly every instance to read the answers that move. An instance then
 // stays awake until its last answer ends, since none may move again. So in such a surge the pool stands in one line, and an answer
 // starts along it by how long it may yet run. Each kind fills as much of the line as it needs. See journal/riding-through-faults.md.
 

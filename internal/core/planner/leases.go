@@ -51,7 +51,7 @@ func (p *Planner) asksIn(nowS float64, in scope) []lease.Ask {
 // noteAllHeard keeps the load as it was, once routers fall silent while work is leaving. Those beyond a partition go on sending it.
 func (p *Planner) noteAllHeard() {
 	ps := &p.peers
-	if len(ps.links) < ps.Routers && p.order != nil {
+	if len(ps.links) < ps.Routers && p.allocator.Command.ID != "" {
 		return
 	}
 	ps.Routers = len(ps.links)

@@ -43,17 +43,11 @@ func (h *History) inheritedS() float64 {
 // YieldsOn returns the rest of that wait, once, if the answer goes on yielding after surveyS.
 func (h *History) YieldsOn() (forS float64, yields bool) {
 	j := h.job
-	if !j.Begun() || j.NowS >= h.wait.yieldUntilS || h.MovesInACrowd() {
+	if !j.Begun() || j.NowS >= h.wait.yieldUntilS || j.Site.Placer.LostShare(j.NowS, j.Progress.Model.Pool) > crowdedShare {
 		return 0, false
 	}
 	forS, h.wait.yieldUntilS = h.wait.yieldUntilS-j.NowS, 0
 	return forS, true
-}
-
-// MovesInACrowd reports whether the answer ran at this site, in a pool that has just lost over crowdedShare of its instances.
-func (h *History) MovesInACrowd() bool {
-	j := h.job
-	return j.Begun() && h.RanHere() && j.Site.Placer.LostShare(j.NowS, j.Progress.Model.Pool) > crowdedShare
 }
 
 func (h *History) turnS() float64 {
