@@ -13,6 +13,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 	"github.com/ebbgate/ebbgate/internal/core/wire"
+	"github.com/ebbgate/ebbgate/profiles"
 )
 
 var (
@@ -272,6 +273,7 @@ func TestAContextThatIsTooLongForTheGapLeavesFirstOnceAllPeersAreSilent(t *testi
 	s := newSender()
 	r := s.begin(anywhere)
 	r.Forwarded(s.nowS, wire.Verdict{Model: big})
+	r.Need.Profile = new(profiles.Larkspur(fleet.Large))
 	patienceS := func() float64 { return r.Need.PeerSilenceS(s.nowS, 60_000) }
 	s.nowS += 0.3
 	assert.InDelta(t, wire.UrgentPeerSilenceS, patienceS(), 0)
