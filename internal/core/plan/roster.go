@@ -1,9 +1,8 @@
 package plan
 
 import (
+	"hash/fnv"
 	"slices"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/model"
@@ -75,10 +74,9 @@ type Seat struct {
 
 // RevisionsHash sums up which weights the gate's instances serve.
 func (g *Gate) RevisionsHash() uint64 {
-	hash := xxhash.New()
+	hash := fnv.New64a()
 	for i := range g.Instances {
-		_, _ = hash.WriteString(g.Instances[i].Revision) // it never fails
-		_, _ = hash.WriteString("\x00")
+		_, _ = hash.Write([]byte(g.Instances[i].Revision + "\x00")) // it never fails
 	}
 	return hash.Sum64()
 }
