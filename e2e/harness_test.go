@@ -47,7 +47,8 @@ func TestMain(m *testing.M) {
 	testlock.Run(m)
 }
 
-var turns = semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0)/4)))
+// turns gives each test two cores, of which its nodes use about a third. With more than eight at once, the longest test sets the time.
+var turns = semaphore.NewWeighted(int64(min(max(2, runtime.GOMAXPROCS(0)/2), 8)))
 
 // takeTurn lets the test run beside a few others. startCluster and runDrill call it.
 func takeTurn(t *testing.T) {
