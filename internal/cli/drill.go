@@ -84,7 +84,7 @@ With --hosts nothing runs: DIR gets a plan, of which each host plays its part wi
 	flags.BoolVar(&f.quiet, "quiet", false, "show no progress")
 	flags.BoolVar(&f.profile, "pprof", false, "give each node a port for Go's profiler; its log says which")
 	flags.StringVar(&f.hosts, "hosts", "", "a file with a line for each host: its name, its cores, perhaps its role and, in a fleet, site/NAME")
-	flags.IntVar(&f.firstPort, "first-port", 7000, "with --hosts, the first port to use; each gate takes three")
+	flags.IntVar(&f.firstPort, "first-port", 7000, "with --hosts, the first port to use on each host; each gate takes three")
 	flags.Float64Var(&f.tailS, "tail-s", 60, "with --hosts, how long answers may run after the last arrival")
 	flags.BoolVar(&f.delaySites, "delay-sites", false, "with --hosts, add a fleet's round_trip_ms to the hosts' own, as when they are all in one place")
 	cmd.MarkFlagsMutuallyExclusive("hosts", "virtual")

@@ -27,7 +27,7 @@ const (
 // keepMetrics saves Ebbgate's own figures from each node that is still up, less zeros and histograms' buckets.
 func (p *part) keepMetrics(ctx context.Context) error {
 	var text bytes.Buffer
-	nodes := slices.Concat(p.cluster.Controllers, p.cluster.Routers, p.cluster.Gates())
+	nodes := slices.Concat(p.cluster.Controllers, p.cluster.Relays, p.cluster.Routers, p.cluster.Gates())
 	for i, page := range scrape(context.WithoutCancel(ctx), nodes) {
 		for line := range strings.Lines(page) {
 			if strings.HasPrefix(line, "ebbgate_") && !strings.HasSuffix(line, " 0\n") && !strings.Contains(line, "_bucket{") {

@@ -22,6 +22,9 @@ import (
 
 const planFile = "plan.json"
 
+// campusLinks is how many gates a router of a large site links to, if it may open 20,000 files. With fewer, it keeps fewer.
+const campusLinks = 8000
+
 // Plan is what all hosts of a drill on separate machines know. Each also has a folder of its own beside it.
 type Plan struct {
 	// Build is the program that wrote the plan. No other may run it.
@@ -97,10 +100,10 @@ func WritePlan(options Options, spread PlanOptions) (*Plan, error) {
 		return nil, err
 	}
 	plan := &Plan{Build: spread.Build, Fleet: spread.Fleet, DelaySites: spread.DelaySites, EndS: scenarios[0].DurationS + spread.TailS}
-	where := &local.Spread{NextPort: spread.FirstPort}
+	where := &local.Spread{FirstPort: spread.FirstPort}
 	for _, host := range spread.Hosts {
-		plan.Hosts = append(plan.Hosts, PlannedHost{Host: host, Echo: net.JoinHostPort(host.Name, strconv.Itoa(where.NextPort))})
-		where.Hosts, where.NextPort = append(where.Hosts, host.Name), where.NextPort+1
+		plan.Hosts = append(plan.Hosts, PlannedHost{Host: host, Echo: net.JoinHostPort(host.Name, where.Port(host.Name))})
+		where.Hosts = append(where.Hosts, host.Name)
 	}
 	var sites []local.SpreadSite
 	for _, options.Scenario = range scenarios {
@@ -225,10 +228,19 @@ func (p *Plan) seat(site *PlannedSite, hosts []Host, needs *demand) {
 			}
 		}
 	}
-	for router, host := range recorded.Routers {
-		p.Hosts[host].Files = max(p.Hosts[host].Files, nodes.Machines+needs.streams[router])
-		p.Hosts[host].MostFiles = max(p.Hosts[host].MostFiles, nodes.Machines+needs.streams[router]+needs.waiting[router])
+	for index, host := range indexesOf(hosts, RelayHost) {
+		p.Hosts[host].Nodes = []string{local.RelayName(index)}
 	}
+	for router, host := range recorded.Routers {
+		files := min(nodes.Machines, campusLinks) + needs.streams[router]
+		p.Hosts[host].Files = max(p.Hosts[host].Files, files)
+		p.Hosts[host].MostFiles = max(p.Hosts[host].MostFiles, files+needs.waiting[router])
+	}
+	meter := &p.Hosts[site.seats[local.MeterName].Host]
+	if meter.Files = nodes.Machines; site.Run.Tier != nil && site.Run.Tier.Shared { // each follows its switch, and links to the tier
+		meter.Files *= 2
+	}
+	meter.MostFiles = meter.Files
 	loaders := indexesOf(hosts, LoadHost)
 	leastCores := hosts[slices.MinFunc(loaders, func(a, b int) int { return cmp.Compare(hosts[a].Cores, hosts[b].Cores) })].Cores
 	for _, host := range loaders {

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/lab/local"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
@@ -83,7 +84,7 @@ func TestAPlanCarriesItsScenarioAndTimesItsFaults(t *testing.T) {
 			assert.Equal(t, []int{1}, host.Faults, "any of them may lead")
 		case GateHost:
 			assert.Equal(t, []int{4}, host.Faults)
-		case LoadHost, MeterHost:
+		case LoadHost, MeterHost, RelayHost:
 			assert.Empty(t, host.Faults)
 		case RouterHost:
 		}
@@ -153,7 +154,7 @@ events:
 	write := func(sites ...string) (*Plan, error) {
 		var lines strings.Builder
 		for _, site := range sites {
-			for _, role := range roles {
+			for _, role := range neededRoles {
 				fmt.Fprintln(&lines, "h", 1, role, site)
 			}
 		}
@@ -181,4 +182,22 @@ events:
 	require.ErrorContains(t, err, "host 10 is at none of the fleet's sites")
 	_, err = write("site/a", "site/b", "site/c", "site/d")
 	require.ErrorContains(t, err, "host 15 is at none")
+}
+
+func TestACampusesHostsEachHaveTheirOwnPortsGatesAndGatherer(t *testing.T) {
+	s, err := scenario.Load("larkspur-peak")
+	require.NoError(t, err)
+	s.DurationS, s.Fleet, s.Events = 1, scenario.Fleet{Large: 1002, Routers: 1, Machines: 1002, Controllers: 1}, nil
+	hosts, err := ReadHosts(strings.NewReader("a 1 gate\nb 1 gate\nc 1 relay\nd 1 meter\nd 1 load\nd 1 controller\nd 1 router\n"))
+	require.NoError(t, err)
+	dir := t.TempDir()
+	_, err = WritePlan(Options{Scenario: s, OutDir: dir}, PlanOptions{Hosts: hosts, FirstPort: 64_000})
+	require.NoError(t, err, "one host's ports fit, though two hosts' would not")
+	site, err := config.Load(filepath.Join(partDir(dir, 1), config.FileName))
+	require.NoError(t, err)
+	assert.Len(t, site.Gates, 501)
+	assert.Equal(t, []config.Relay{{Name: "relay-0", Feed: "c:64002"}}, site.Relays)
+	commands, err := os.ReadFile(filepath.Join(partDir(dir, 1), "commands.json"))
+	require.NoError(t, err)
+	assert.Equal(t, 1, strings.Count(string(commands), "http://d:"), "only its gatherer calls the meter")
 }

@@ -19,16 +19,20 @@ import (
 // Role is what a host of a drill runs.
 type Role string
 
-// The roles. The meter's host is also the operator's.
+// The roles. The meter's host is also the operator's. Only a large site needs relays, which have a host each.
 const (
 	ControllerHost Role = "controller"
+	RelayHost      Role = "relay"
 	MeterHost      Role = "meter"
 	RouterHost     Role = "router"
 	LoadHost       Role = "load"
 	GateHost       Role = "gate"
 )
 
-var roles = []Role{ControllerHost, MeterHost, RouterHost, LoadHost, GateHost}
+var (
+	neededRoles = []Role{ControllerHost, MeterHost, RouterHost, LoadHost, GateHost}
+	roles       = append([]Role{RelayHost}, neededRoles...)
+)
 
 // Host is one line of a list of hosts.
 type Host struct {
@@ -95,8 +99,8 @@ func checkSites(hosts []Host, sites []larkspur.Location) error {
 		sites = []larkspur.Location{{}}
 	}
 	for _, site := range sites {
-		if count := counts[site.Name]; count < len(roles) {
-			return fmt.Errorf("%s has %d hosts, but needs one for each of %q", cmp.Or(site.Name, "the site"), count, roles)
+		if count := counts[site.Name]; count < len(neededRoles) {
+			return fmt.Errorf("%s has %d hosts, but needs one for each of %q", cmp.Or(site.Name, "the site"), count, neededRoles)
 		}
 	}
 	return nil
@@ -109,6 +113,8 @@ const (
 	// controlCores is enough for a controller or the meter.
 	controlCores = 4
 	maxLoadHosts = 16
+	// gatesPerRelay is beyond the first twice as many, as docs/feed.md advises.
+	gatesPerRelay = 1000
 )
 
 // chooseRoles gives the largest hosts to routers and the next to load, since those have the most packets.
@@ -129,8 +135,11 @@ func chooseRoles(hosts []Host, fleet scenario.Fleet) {
 		}
 		return least
 	}
-	for range min(fleet.Controllers, max(len(hosts)/len(roles), 1)) {
+	for range min(fleet.Controllers, max(len(hosts)/len(neededRoles), 1)) {
 		take(leastForControl(), ControllerHost)
+	}
+	for range min((fleet.Machines-1)/gatesPerRelay-1, len(hosts)/len(roles)) {
+		take(leastForControl(), RelayHost)
 	}
 	take(leastForControl(), MeterHost)
 	cores := float64(coresOf(hosts, free))
@@ -164,7 +173,7 @@ func coresOf(hosts []Host, indexes []int) (cores int) {
 
 // seatNodes deals each role's nodes to its hosts. routerWeights is each router's share of the work.
 func seatNodes(hosts []Host, fleet scenario.Fleet, routerWeights []float64) (map[string]local.Seat, error) {
-	for _, role := range roles {
+	for _, role := range neededRoles {
 		if len(indexesOf(hosts, role)) == 0 {
 			return nil, fmt.Errorf("no host has the role %s", role)
 		}
@@ -174,6 +183,9 @@ func seatNodes(hosts []Host, fleet scenario.Fleet, routerWeights []float64) (map
 		return nil, errors.New("only one host can have the role meter")
 	}
 	seats := map[string]local.Seat{local.MeterName: {Host: meters[0], Cores: hosts[meters[0]].Cores}}
+	for index, host := range indexesOf(hosts, RelayHost) {
+		seats[local.RelayName(index)] = local.Seat{Host: host, Cores: hosts[host].Cores}
+	}
 	equal := func(count int) []float64 { return slices.Repeat([]float64{1}, count) }
 	deal(seats, hosts, ControllerHost, scenario.Controller, equal(fleet.Controllers))
 	deal(seats, hosts, RouterHost, scenario.Router, routerWeights)

@@ -87,8 +87,10 @@ type Cluster struct {
 	ConfigPath  string
 	Routers     []*Process
 	Controllers []*Process
-	Machines    []Machine
-	Meter       *Process
+	// Relays are only on separate hosts.
+	Relays   []*Process
+	Machines []Machine
+	Meter    *Process
 	// Hook is nil unless the site rests machines.
 	Hook *Process
 
@@ -250,7 +252,7 @@ func each[From, To any](values []From, convert func(From) To) []To {
 
 // tiers lists the nodes in the order in which to stop them.
 func (c *Cluster) tiers() [][]*Process {
-	return [][]*Process{c.Routers, c.Gates(), slices.Concat(c.Controllers, c.Sims(), c.facility())}
+	return [][]*Process{c.Routers, c.Gates(), slices.Concat(c.Controllers, c.Relays, c.Sims(), c.facility())}
 }
 
 // facility lists the meter and the hook, if there are such.

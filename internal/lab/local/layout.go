@@ -49,6 +49,9 @@ func (c *Cluster) layOut() (*config.Config, error) {
 	for i := range c.options.Fleet.Controllers {
 		l.addController(i)
 	}
+	for i := 0; l.spread != nil && l.spread.seats[RelayName(i)].Cores > 0; i++ {
+		l.addRelay(i)
+	}
 	for i, instances := range l.instancesByMachine() {
 		l.addMachine(i, instances)
 	}
@@ -252,6 +255,14 @@ func (l *layout) addController(index int) {
 		URL:  "http://" + l.front(p, "api", strings.TrimPrefix(p.URL, "http://")),
 		Peer: l.peerPort(p),
 	})
+}
+
+func (l *layout) addRelay(index int) {
+	p := l.siteNode(pki.Relay, index, 1)
+	feed := l.port(p.Name + "/feed")
+	p.args[0] = string(pki.Controller)
+	p.flag("feed-listen", ListenAt(feed))
+	l.Relays, l.site.Relays = append(l.Relays, p), append(l.site.Relays, config.Relay{Name: p.Name, Feed: feed})
 }
 
 func (l *layout) addRouter(index int) {

@@ -5,12 +5,16 @@ import (
 	"encoding/json"
 	"fmt"
 	"net"
+	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
 
+	"github.com/ebbgate/ebbgate/internal/base/clock"
 	"github.com/ebbgate/ebbgate/internal/base/node"
 	"github.com/ebbgate/ebbgate/internal/lab/netfault"
+	"github.com/ebbgate/ebbgate/internal/lab/sim/meter"
 )
 
 const partFile = "commands.json"
@@ -21,6 +25,14 @@ type part struct {
 	Proxies   []proxy   `json:"proxies,omitempty"`
 	// Callers has the site of each host, by name or address, that may call a proxy with no From.
 	Callers map[string]string `json:"callers,omitempty"`
+	// Gatherer, if set, stands between its simulators and the meter.
+	Gatherer *gatherer `json:"gatherer,omitempty"`
+}
+
+type gatherer struct {
+	Listen     string  `json:"listen"`
+	MeterURL   string  `json:"meter_url"`
+	ClockScale float64 `json:"clock_scale"`
 }
 
 type command struct {
@@ -73,6 +85,9 @@ func StartPart(ctx context.Context, dir, workDir, binary string, network *netfau
 		}
 		c.proxies.Go(func() { network.ProxyFor(c.proxyCtx, listener, p.From, p.To, p.Target) })
 	}
+	if err := c.startGatherer(own.Gatherer); err != nil {
+		return c, err
+	}
 	for _, command := range own.Processes {
 		p := NewProcess(command.Name, command.URL, filepath.Join(workDir, "logs"), command.Cores, binary, command.Args...)
 		p.Index, p.dir = command.Index, workDir
@@ -86,13 +101,39 @@ func StartPart(ctx context.Context, dir, workDir, binary string, network *netfau
 	return c, nil
 }
 
+func (c *Cluster) startGatherer(planned *gatherer) error {
+	if planned == nil {
+		return nil
+	}
+	meterURL, err := url.Parse(planned.MeterURL)
+	if err != nil {
+		return err
+	}
+	listener, err := node.Listen(c.proxyCtx, "gatherer", planned.Listen)
+	if err != nil {
+		return err
+	}
+	g := meter.NewGatherer(clock.New(planned.ClockScale), meterURL)
+	server := &http.Server{Handler: g, ReadHeaderTimeout: startTimeout}
+	c.proxies.Go(func() { _ = server.Serve(listener) }) // until it is closed
+	c.proxies.Go(func() {
+		defer server.Close()
+		g.Run(c.proxyCtx)
+	})
+	return nil
+}
+
 // add takes processes in the order of Processes, in which gates come before their simulators.
 func (c *Cluster) add(p *Process) {
 	switch p.args[0] {
 	case "router":
 		c.Routers = append(c.Routers, p)
 	case "controller":
-		c.Controllers = append(c.Controllers, p)
+		if p.Name == RelayName(p.Index) {
+			c.Relays = append(c.Relays, p)
+		} else {
+			c.Controllers = append(c.Controllers, p)
+		}
 	case "gate":
 		c.Machines = append(c.Machines, Machine{Gate: p})
 	case "sim":

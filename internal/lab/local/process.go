@@ -184,7 +184,7 @@ func (p *Process) WaitHealthy(ctx context.Context) error { return p.waitFor(ctx,
 
 func (p *Process) waitFor(ctx context.Context, path string) error {
 	var reason error
-	for {
+	for began := time.Now(); ; {
 		_, err := p.Get(ctx, path)
 		if err == nil {
 			return nil
@@ -197,7 +197,7 @@ func (p *Process) waitFor(ctx context.Context, path string) error {
 			return fmt.Errorf("%s exited: %s", p.Name, p.LogTail())
 		case <-ctx.Done():
 			return fmt.Errorf("%s is not ready (see %s): %w", p.Name, p.LogPath, reason)
-		case <-time.After(50 * time.Millisecond):
+		case <-time.After(max(time.Since(began)/20, 50*time.Millisecond)): // hundreds may wait for a minute, on a busy host
 		}
 	}
 }

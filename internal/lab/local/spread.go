@@ -14,6 +14,7 @@ import (
 	"strings"
 
 	"github.com/ebbgate/ebbgate/internal/base/config"
+	"github.com/ebbgate/ebbgate/internal/core/campus"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 )
 
@@ -35,18 +36,34 @@ func SimName(machine int) string { return fmt.Sprint("sim-", machine) }
 type Spread struct {
 	// Hosts are the names by which they reach each other.
 	Hosts []string
-	// NextPort counts up. No two hosts use the same port, so any of them can be one machine.
-	NextPort int
+	// Ports count up from FirstPort on each host. Hosts of one name count together, and so do all on loopback.
+	FirstPort int
+	usedPorts map[string]int
 	// ProxyPeers puts a proxy before each listener for other sites. It knows its own site and its callers' by their names.
 	ProxyPeers bool
 }
+
+// Port takes one on a host.
+func (s *Spread) Port(host string) string {
+	if isLoopback(host) {
+		host = loopback.String()
+	}
+	if s.usedPorts == nil {
+		s.usedPorts = map[string]int{}
+	}
+	s.usedPorts[host]++
+	return strconv.Itoa(s.FirstPort + s.usedPorts[host] - 1)
+}
+
+// RelayName is the name of a relay.
+func RelayName(index int) string { return fmt.Sprint("relay-", index) }
 
 // SpreadSite is one site of a Spread. It has no Location unless it is one of a fleet's.
 type SpreadSite struct {
 	SiteOptions
 	// Hosts are its own among the Spread's, with a node or not.
 	Hosts []int
-	// Seats has each node and the meter, by name. A simulator sits with its gate, and the hook with the meter.
+	// Seats has each node, any relays and the meter, by name. A simulator sits with its gate, and the hook with the meter.
 	Seats map[string]Seat
 }
 
@@ -79,12 +96,12 @@ func (s *seating) seat(process string) Seat {
 func (s *seating) address(use string) string {
 	process, listener, _ := strings.Cut(use, "/")
 	host := s.Hosts[s.seat(process).Host]
+	port := s.Port(host)
 	onMachine := strings.HasPrefix(process, "sim-") || strings.HasPrefix(process, "gate-")
 	if listener == "pprof" || listener == "proxy" || listener == "" && onMachine {
 		host = loopback.String()
 	}
-	s.NextPort++
-	return net.JoinHostPort(host, strconv.Itoa(s.NextPort-1))
+	return net.JoinHostPort(host, port)
 }
 
 func isLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
@@ -143,7 +160,7 @@ func WriteParts(workDir string, sites []SpreadSite, spread *Spread, partDir func
 	for _, c := range clusters {
 		err, manifests = cmp.Or(err, c.writeParts(partDir, callers)), append(manifests, c.Manifest())
 	}
-	if last := spread.NextPort - 1; last > 65535 {
+	if last := spread.FirstPort + slices.Max(slices.Collect(maps.Values(spread.usedPorts))) - 1; last > 65535 {
 		return nil, fmt.Errorf("the nodes need ports up to %d: choose a lower first port", last)
 	}
 	return manifests, err
@@ -182,6 +199,30 @@ func (c *Cluster) writeParts(partDir func(host int) string, callers map[string]s
 	return err
 }
 
+// fitToCampus lightens one host's part of a site of more gates than a router's window. Any other site's hosts have the whole config, as
+// real ones do. But a real campus has machine types where a drill has an entry for each gate, and 12,000 of those take each reader seconds.
+// Status warns that the configs differ.
+func (c *Cluster) fitToCampus(site *config.Config, own *part) {
+	if len(site.Gates) <= campus.WindowGates {
+		return
+	}
+	gates := map[string]config.Gate{}
+	for _, p := range own.Processes {
+		if gate, isGate := site.Gates[p.Name]; isGate {
+			gates[p.Name] = gate
+		}
+		if at := slices.Index(p.Args, "--meter"); at >= 0 {
+			if own.Gatherer == nil {
+				own.Gatherer = &gatherer{Listen: c.spread.address(p.Name + "/proxy"), MeterURL: c.Meter.URL, ClockScale: site.ClockScale}
+			}
+			p.Args[at+1] = "http://" + own.Gatherer.Listen
+		}
+	}
+	if c.options.Fleet.Prefill == 0 { // a gate learns from the others' entries that its pool has workers
+		site.Gates = gates
+	}
+}
+
 func (c *Cluster) writePart(dir string, site config.Config, processes []*Process, callers map[string]string) error {
 	const heading = "One host's part of a drill."
 	if err := os.MkdirAll(filepath.Join(dir, site.Certificates), 0o700); err != nil {
@@ -206,7 +247,7 @@ func (c *Cluster) writePart(dir string, site config.Config, processes []*Process
 	if c.Hook != nil {
 		files[hookTokenFile] = true
 	}
-	// Every host has the whole config, as at a real site, or status would warn that they differ.
+	c.fitToCampus(&site, &own)
 	for _, gate := range site.Gates {
 		for _, engine := range gate.Engines {
 			files[engine.Profile] = true

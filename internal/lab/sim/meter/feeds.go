@@ -38,8 +38,8 @@ func (m *Meter) feedKW() (each []float64) {
 		accelerators, acceleratorW := 0, 0.0
 		for _, name := range feed.Machines {
 			if machine := m.machines[name]; machine != nil {
-				accelerators += machine.hello.Accelerators
-				acceleratorW += machine.poolW[larkspur.Large] + machine.poolW[larkspur.Small] + m.restingDraw(machine).TotalW()
+				accelerators += machine.Hello.Accelerators
+				acceleratorW += machine.PoolW[larkspur.Large] + machine.PoolW[larkspur.Small] + m.restingDraw(machine).TotalW()
 			}
 		}
 		each = append(each, m.facility.ITKW(accelerators, acceleratorW))

@@ -56,14 +56,17 @@ type Meter struct {
 	bySwitch  []*machine
 }
 
-// machine is the last that was heard of one. Silence changes nothing: a paused
-// or cut-off machine keeps drawing.
-type machine struct {
-	hello Hello
-	poolW PoolW
+// pushed is the last that was heard of a machine. Silence changes nothing: a paused or cut-off one keeps drawing.
+type pushed struct {
+	Hello  Hello `json:"hello"`
+	PoolW  PoolW `json:"pool_w"`
+	Killed bool  `json:"killed,omitempty"`
 	// stream numbers the machine's connections, so that an old one cannot speak for a new one.
 	stream int
-	killed bool
+}
+
+type machine struct {
+	pushed
 	// number is its switch's, and changed is closed when that next changes its state.
 	number  int
 	changed chan struct{}
@@ -136,15 +139,15 @@ func (m *Meter) sample(atS float64, missed bool) (record.Power, bool) {
 	}
 	power, accelerators, hostW := record.Power{AtS: atS}, 0, 0.0
 	for _, machine := range m.machines {
-		accelerators += machine.hello.Accelerators
+		accelerators += machine.Hello.Accelerators
 		resting := m.restingDraw(machine)
 		hostW += resting.HostW
 		for pool := range larkspur.PoolCount {
-			if machine.killed {
-				idleW := machine.hello.IdleW[pool]
-				machine.poolW[pool] = idleW + (machine.poolW[pool]-idleW)*math.Exp(-facility.SampleS/engine.PowerLagS)
+			if machine.Killed {
+				idleW := machine.Hello.IdleW[pool]
+				machine.PoolW[pool] = idleW + (machine.PoolW[pool]-idleW)*math.Exp(-facility.SampleS/engine.PowerLagS)
 			}
-			power.PoolKW[pool] += (machine.poolW[pool] + resting.PoolW[pool]) / 1000
+			power.PoolKW[pool] += (machine.PoolW[pool] + resting.PoolW[pool]) / 1000
 		}
 	}
 	power.FeedKW = m.feedKW()
@@ -162,25 +165,12 @@ func (m *Meter) sample(atS float64, missed bool) (record.Power, bool) {
 	return power, true
 }
 
-// join starts a machine's stream. A facility that gains a machine starts settled again.
-func (m *Meter) join(hello Hello) (joined *machine, stream int) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	joined = m.machines[hello.Name]
-	if joined == nil {
-		joined = &machine{poolW: hello.IdleW}
+// machine finds one, or adds it. A facility that gains a machine starts settled again. The caller holds the lock.
+func (m *Meter) machine(hello Hello) *pushed {
+	if m.machines[hello.Name] == nil {
+		joined := &machine{pushed: pushed{PoolW: hello.IdleW}}
 		m.machines[hello.Name], m.facility = joined, nil
 		m.addSwitch(joined, hello)
 	}
-	joined.hello, joined.killed = hello, false
-	joined.stream++
-	return joined, joined.stream
-}
-
-func (m *Meter) update(machine *machine, stream int, change func()) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if machine.stream == stream {
-		change()
-	}
+	return &m.machines[hello.Name].pushed
 }

@@ -94,10 +94,10 @@ func TestMachinesJoinFallSilentAndDie(t *testing.T) {
 
 func TestAStalledMeterNeverBackdatesACut(t *testing.T) {
 	m := New(Config{Site: physics.LarkspurSite()})
-	machine, _ := m.join(Hello{Name: "a"})
-	machine.poolW = PoolW{1000, 0}
+	machine := m.machine(Hello{Name: "a"})
+	machine.PoolW = PoolW{1000, 0}
 	before, _ := m.sample(1, false)
-	machine.poolW = PoolW{}
+	machine.PoolW = PoolW{}
 	missed, _ := m.sample(1.1, true)
 	now, _ := m.sample(1.2, false)
 	assert.Equal(t, before.TrueKW, missed.TrueKW)

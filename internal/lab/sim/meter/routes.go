@@ -8,6 +8,7 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/lab/sim/facility"
@@ -18,7 +19,8 @@ func (m *Meter) routes() {
 	m.HandleFunc("GET /power", m.serveKW(func() (float64, bool) { return m.meter.Read() }))
 	m.HandleFunc("GET /truth", m.serveKW(func() (float64, bool) { return m.last.TrueKW, true }))
 	m.HandleFunc("GET /feeds/{feed}/power", m.serveFeed)
-	m.HandleFunc("POST /machines", m.serveMachine)
+	m.Handle("POST /machines", machineStreams{&m.mu, m.machine})
+	m.HandleFunc("POST /gathered", m.serveGathered)
 	m.Handle("POST /settle", knobs.Handler(m.settle))
 	m.Handle("POST /fault", knobs.Handler(m.inject))
 	m.Handle("POST /power-off", knobs.Handler(m.powerOff))
@@ -46,8 +48,15 @@ func (m *Meter) serveKW(read func() (float64, bool)) http.HandlerFunc {
 	}
 }
 
-// serveMachine reads a Hello and then a PoolW a line, for as long as the machine lives.
-func (m *Meter) serveMachine(w http.ResponseWriter, r *http.Request) {
+// machineStreams serves what machines Push.
+type machineStreams struct {
+	mu *sync.Mutex
+	// machine is called with mu held.
+	machine func(Hello) *pushed
+}
+
+// ServeHTTP reads a Hello and then a PoolW a line, for as long as the machine lives.
+func (s machineStreams) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	_ = http.NewResponseController(w).SetReadDeadline(time.Time{}) // the body trickles in for as long as the machine runs
 	lines := bufio.NewScanner(r.Body)
 	var hello Hello
@@ -55,17 +64,28 @@ func (m *Meter) serveMachine(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "the first line must name the machine", http.StatusBadRequest)
 		return
 	}
-	machine, stream := m.join(hello)
+	s.mu.Lock()
+	machine := s.machine(hello)
+	stream := machine.stream + 1
+	machine.Hello, machine.Killed, machine.stream = hello, false, stream
+	s.mu.Unlock()
+	update := func(change func()) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if machine.stream == stream {
+			change()
+		}
+	}
 	for lines.Scan() {
 		var poolW PoolW
 		if json.Unmarshal(lines.Bytes(), &poolW) != nil {
 			break
 		}
-		m.update(machine, stream, func() { machine.poolW = poolW })
+		update(func() { machine.PoolW = poolW })
 	}
 	// The kernel closes a killed process's sockets. A cut-off machine's only time out.
 	if network, ok := errors.AsType[net.Error](lines.Err()); !ok || !network.Timeout() {
-		m.update(machine, stream, func() { machine.killed = true })
+		update(func() { machine.Killed = true })
 	}
 }
 
@@ -97,7 +117,7 @@ func (m *Meter) powerOff(call powerOffCall) error {
 	if machine == nil {
 		return fmt.Errorf("no machine named %q has joined", call.Machine)
 	}
-	machine.killed = true
+	machine.Killed = true
 	machine.stream++
 	return nil
 }

@@ -67,7 +67,7 @@ func (m *Meter) addSwitch(joined *machine, hello Hello) {
 func (m *Meter) restingDraw(of *machine) switchboard.Draw {
 	draw := m.switches.DrawOf(of.number)
 	if m.tier != nil && m.switches.Truth(of.number).CopiesBlocks {
-		draw.HostW += m.tier.CopyingW(of.hello.Name)
+		draw.HostW += m.tier.CopyingW(of.Hello.Name)
 	}
 	return draw
 }

@@ -21,7 +21,7 @@ func TestAHookSwitchesAMachineOffAndTheSwitchWakesItAlone(t *testing.T) {
 	server := httptest.NewServer(m)
 	t.Cleanup(server.Close)
 	assert.ErrorContains(t, Switch(t.Context(), server.URL, "a", switchboard.Order{}), "no machine of that name has joined")
-	m.join(Hello{Name: "a", Accelerators: 8, IdleW: PoolW{972, 0}})
+	m.machine(Hello{Name: "a", Accelerators: 8, IdleW: PoolW{972, 0}})
 	states := make(chan switchboard.State, 8)
 	go func() {
 		_ = FollowSwitch(t.Context(), server.URL, "a", func(now switchboard.Truth) error { states <- now.State; return nil })
