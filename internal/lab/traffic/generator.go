@@ -2,10 +2,10 @@ package traffic
 
 import (
 	"cmp"
+	"container/heap"
 	"math"
 	"math/rand/v2"
 	"slices"
-	"sort"
 	"strconv"
 
 	"gonum.org/v1/gonum/floats"
@@ -42,15 +42,39 @@ type generator struct {
 	burst     Arrival
 	burstKey  int
 	burstSize float64
-	// waiting holds the next turn of each conversation, in the order in which they are due.
-	waiting  []turn
-	sessions int
+	// waiting holds the next turn of each conversation. awaited counts those that it has ever held.
+	waiting           turnQueue
+	sessions, awaited int
 }
 
 // turn is a conversation's latest, and when its next is due. If their number was drawn at its start, left more are to come.
 type turn struct {
 	Arrival
 	left int
+	// order tells apart those that are due together.
+	order int
+}
+
+// turnQueue has the turn that is due first at its top, for container/heap.
+type turnQueue []*turn
+
+func (q turnQueue) Len() int      { return len(q) }
+func (q turnQueue) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
+
+func (q turnQueue) Less(i, j int) bool {
+	return cmp.Or(cmp.Compare(q[i].AtS, q[j].AtS), q[i].order-q[j].order) < 0
+}
+
+func (q *turnQueue) Push(x any) {
+	next, _ := x.(*turn)
+	*q = append(*q, next)
+}
+
+func (q *turnQueue) Pop() any {
+	last := len(*q) - 1
+	next := (*q)[last]
+	(*q)[last], *q = nil, (*q)[:last]
+	return next
 }
 
 type mix struct {
@@ -150,7 +174,8 @@ func (g *generator) joinSession(arrival *Arrival) {
 	sessions, left := g.traffic.Sessions, 0
 	if len(g.waiting) > 0 && g.waiting[0].AtS <= arrival.AtS {
 		earlier := g.waiting[0]
-		g.waiting, left = g.waiting[1:], earlier.left-1
+		heap.Pop(&g.waiting)
+		left = earlier.left - 1
 		arrival.Session, arrival.Class, arrival.Key, arrival.SystemPrompt = earlier.Session, earlier.Class, earlier.Key, earlier.SystemPrompt
 		messageTokens := arrival.PromptTokens - arrival.SystemTokens
 		if sessions.LaterTokens != nil {
@@ -165,18 +190,19 @@ func (g *generator) joinSession(arrival *Arrival) {
 		}
 	}
 	if left > 0 || sessions.TurnsSpread == 0 && g.random.Float64()*sessions.Turns >= 1 {
-		g.await(turn{*arrival, left})
+		g.await(&turn{Arrival: *arrival, left: left})
 	}
 }
 
 // await keeps a conversation until its next turn is due.
-func (g *generator) await(next turn) {
+func (g *generator) await(next *turn) {
 	next.AtS += g.traffic.Sessions.GapS
 	if thinkS := g.traffic.Sessions.ThinkS; thinkS > 0 {
 		next.AtS += thinkS * g.habits.ExpFloat64()
 	}
-	at := sort.Search(len(g.waiting), func(i int) bool { return g.waiting[i].AtS > next.AtS })
-	g.waiting = slices.Insert(g.waiting, at, next)
+	g.awaited++
+	next.order = g.awaited
+	heap.Push(&g.waiting, next)
 }
 
 // classAt turns a draw from 0 up to 1 into a class.
