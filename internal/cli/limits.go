@@ -24,7 +24,7 @@ func printLimits(w io.Writer, s api.Status) {
 		printFact(w, "Limit", "%s: %s", limit.Name, describeLimitInForce(limit))
 	}
 	if s.Ramp != nil {
-		printFact(w, "Ramp", "power may rise by %s a second, and may be %s now", formatPower(s.Ramp.UpKWPerS), formatPower(s.Ramp.AllowedKW))
+		printFact(w, "Ramp", "power may rise by %g kW a second, and may be %s now", s.Ramp.UpKWPerS, formatPower(s.Ramp.AllowedKW))
 	}
 	if len(others) > 0 || s.Ramp != nil {
 		for _, name := range bindingNames(s.Limits) {

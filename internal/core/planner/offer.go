@@ -101,6 +101,9 @@ func (p *Planner) FallS(share float64) *float64 {
 		return nil
 	}
 	meanKW := func(afterS int) float64 { return p.allocator.Deepest().At(float64(afterS)).Mean }
+	if p.allocator.DeepestInTime().At(plan.NoticeS).Mean < meanKW(plan.NoticeS) { // machines can rest, which takes all the notice
+		return new(float64(plan.NoticeS))
+	}
 	levelKW := numeric.Between(max(p.offer.baselineKW, meanKW(0)), meanKW(plan.NoticeS), share)
 	return new(float64(1 + numeric.Most(0, plan.NoticeS-1, func(afterS int) bool { return meanKW(afterS) > levelKW })))
 }

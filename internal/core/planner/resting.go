@@ -23,7 +23,7 @@ const (
 	// offeredRestShare of what more rests would save is offered: the reserve may grow, and a machine may fail to empty or to stop.
 	offeredRestShare = 0.9
 	// surgeShare of the site's power is how far wakes that can wait may take it over its power with every machine on.
-	surgeShare = 0.005
+	surgeShare = 0.0025
 	// With no machine allowed to rest, status says every couldRestS which ones could.
 	couldRestS = 10.0
 )

@@ -150,6 +150,15 @@ func TestAScheduledCeilingUnderTheIdleFloorIsMetAtItsStartAndHeldThroughTheNext(
 	assert.Less(t, tenSecondsKW(report, 880), 1.1*limitKW, "no machine woke at the first ceiling's end")
 }
 
+func TestMachinesRestAheadOfAScheduledCeilingThatIsOutOfReach(t *testing.T) {
+	t.Parallel()
+	report := playRest(t, func(s *scenario.Scenario) {
+		s.DurationS = 520
+		s.Events = []scenario.Event{{AtS: 90, Curtail: &scenario.Command{LimitKW: 1500 * restScale, StartInS: 410, ForS: 20}}}
+	})
+	assert.Less(t, tenSecondsKW(report, 500), 3400*restScale, "which is under the idle floor")
+}
+
 func TestACeilingThatOnlyRestsKeepStillHoldsTheSiteBack(t *testing.T) {
 	t.Parallel()
 	report := playRest(t, func(s *scenario.Scenario) {
