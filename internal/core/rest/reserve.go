@@ -21,8 +21,9 @@ const (
 	peakMinutes = 10
 	// A limit rests machines as far as the peak of ampleMinutes allows.
 	ampleMinutes = 5
-	// With no limit, machines rest only as far as the peak of calmMinutes allows. Every wake may fail, and a need wanders for longer than a wake takes.
-	calmMinutes = 45
+	// With no limit, machines rest only down to calmShare of what the peak of calmMinutes needs. Every wake may fail, and a need wanders
+	// for longer than a wake takes.
+	calmMinutes, calmShare = 20, 1.05
 	// A rise counts for riseMemoryS, and as at most mostRise. A greater one is traffic that has begun, which no reserve covers.
 	riseMemoryS, mostRise = 6 * 3600.0, 2.5
 )
@@ -114,7 +115,7 @@ func (r *Reserve) Keep(mode Mode, pressed bool, rackInstances int) Keep {
 		}
 		keep.Wanted = wanted(recent)
 		if r.WatchedS >= 60*peakMinutes {
-			keep.Calm = ampleShare * wanted(peakOf(r.Peaks[:]).greater(recent))
+			keep.Calm = calmShare * wanted(peakOf(r.Peaks[:]).greater(recent))
 		}
 	}
 	return keep

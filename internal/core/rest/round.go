@@ -197,12 +197,16 @@ func (r *round) candidates() []*Machine {
 		open, left int
 	}
 	var all []candidate
+	haste := 1.0
+	if r.settings.Mode == Always && math.IsInf(r.LackKW, -1) { // no limit waits for them, and even racks need a smaller reserve
+		haste = 0
+	}
 	racks := map[uint16]int{}
 	for open, state := range []State{Closing, Awake} {
 		for _, m := range r.in[state] {
 			racks[m.Rack]++
 			if _, shunned := r.shunned[m.Name]; m.Up && !m.Needed && !shunned && !r.ledger.Record.Has(m.Name) {
-				all = append(all, candidate{Machine: m, backlog: m.Backlog * max(float64(open), closingWeight), open: open})
+				all = append(all, candidate{Machine: m, backlog: haste * m.Backlog * max(float64(open), closingWeight), open: open})
 			}
 		}
 	}

@@ -3,6 +3,7 @@ package rest_test
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -82,6 +83,32 @@ func TestMachinesRestInStagesDownToTheReserveAndEvenlyByRack(t *testing.T) {
 	for _, awake := range racks {
 		assert.Equal(t, 4, awake)
 	}
+}
+
+func TestRacksStayEvenAsMachinesWakeAndAsTheyRestWithNoLimit(t *testing.T) {
+	fullestRack := func(r *rig) int {
+		racks := make([]int, 11)
+		for _, m := range r.Machines {
+			if state := r.State(m.Name, m.Up); state == rest.Awake || state == rest.Waking {
+				racks[m.Rack]++
+			}
+		}
+		return slices.Max(racks)
+	}
+	r := newRig()
+	r.run(100)
+	r.keep(58)
+	r.run(100)
+	assert.Equal(t, 6, fullestRack(r))
+
+	r = newRig()
+	r.Steward, r.LackKW, r.Lasting = rest.NewSteward(rest.Settings{Mode: rest.Always}), math.Inf(-1), true
+	r.Keep[0].Wanted, r.Keep[0].Calm = 50, 50
+	for _, m := range r.Machines[:10] {
+		m.Backlog = 1
+	}
+	r.run(100)
+	assert.Equal(t, 5, fullestRack(r))
 }
 
 func TestOnlyAsManyCloseAsALimitLacksAndTheEmptiestFirst(t *testing.T) {

@@ -23,9 +23,12 @@ func (r *round) wake() {
 	r.wakes, r.pacedS = min(r.wakes+most*elapsedS, max(2*most, 1)), r.nowS
 	r.riseKW = min(r.riseKW+r.RiseKWPerS*elapsedS, 0)
 	r.findFeedRoom()
+	if len(r.in[Off])+len(r.in[Stopping]) == 0 {
+		r.spareKW = 0
+		return
+	}
 
-	// One that is off wakes a minute sooner than one that is still shutting down.
-	off := slices.DeleteFunc(slices.Concat(r.in[Off], r.in[Stopping]), func(m *Machine) bool { return r.to[m.Name] == Waking })
+	off := r.wakeOrder()
 	savedKW, bootKW := 0.0, 0.0
 	for _, m := range off {
 		savedKW += m.SavesKW
@@ -33,7 +36,7 @@ func (r *round) wake() {
 	for _, m := range r.in[Waking] {
 		bootKW += m.BootKW
 	}
-	roomKW := min(r.roomKW(elapsedS, savedKW), r.roomAheadKW())
+	roomKW := r.roomKW(elapsedS, savedKW)
 	order := func(m *Machine) {
 		r.to[m.Name] = Waking
 		add(r.coming, m, returnShare)
@@ -64,9 +67,29 @@ func (r *round) wake() {
 	}
 }
 
+// wakeOrder lists the machines that have been ordered off. Those of the racks with fewest machines on come first, since the reserve
+// must cover the loss of the fullest. One that is still shutting down would wake a minute later than one that is off.
+func (r *round) wakeOrder() (off []*Machine) {
+	racks, places := map[uint16]int{}, map[*Machine]int{}
+	for _, m := range slices.Concat(r.in[Awake], r.in[Waking]) {
+		racks[m.Rack]++
+	}
+	for _, state := range []State{Off, Stopping} {
+		from := len(off)
+		for _, m := range r.in[state] {
+			if r.to[m.Name] != Waking {
+				racks[m.Rack]++
+				off, places[m] = append(off, m), racks[m.Rack]
+			}
+		}
+		slices.SortStableFunc(off[from:], func(a, b *Machine) int { return places[a] - places[b] })
+	}
+	return off
+}
+
 // roomKW is how much power may go to machines that the reserve does not need.
 func (r *round) roomKW(elapsedS, savedKW float64) float64 {
-	kw := -r.LackKW - spareShare*savedKW
+	kw := min(-r.LackKW, r.roomAheadKW()) - spareShare*savedKW
 	numeric.Approach(&r.spareKW, numeric.Clamp(kw, 0, 2*savedKW), elapsedS, spareS)
 	r.spareKW = numeric.Clamp(kw, 0, r.spareKW)
 	if kw > 1.25*savedKW { // room for all of them, even as they boot, is no noise
