@@ -126,9 +126,14 @@ func (s *State) submitSchedule(e Entry) (Result, error) {
 	next.Running, next.Retired = slices.Clone(s.Running), slices.Clip(s.Retired)
 	e.Assumed = Assumed{}
 	if schedule.Replaces != "" {
-		if _, err := next.releaseSchedule(schedule.Replaces, e); err != nil {
+		switch old, err := s.Ceilings(schedule.Replaces); {
+		case err != nil:
 			return Result{}, conflict("replaces names %q, but no schedule has that id", schedule.Replaces)
+		case old[0].Feed != schedule.Feed: // a revision that forgot its feed would lift that feed's ceilings, and lay them on the site
+			return Result{}, conflict("replaces names %q, whose feed is %q and not %q: give the same feed, or release that schedule",
+				schedule.Replaces, old[0].Feed, schedule.Feed)
 		}
+		_, _ = next.releaseSchedule(schedule.Replaces, e) // It exists.
 	}
 	if err := next.submitCeilings(schedule, e); err != nil {
 		return Result{}, err

@@ -70,12 +70,13 @@ func TestARefusedScheduleChangesNothing(t *testing.T) {
 			_, err := s.schedule(10, full)
 			require.NoError(s.t, err)
 		}, "already scheduled"},
-		"two overlap":       {func(_ *site, n *Schedule) { n.Ceilings[1].EndAt = at(7201) }, "ceiling 3 starts at 2027-01-05T14:00:00Z, before ceiling 2 ends"},
-		"one has no limit":  {func(_ *site, n *Schedule) { n.Ceilings[2].LimitKW = nil }, "ceiling 3 needs"},
-		"one is negative":   {func(_ *site, n *Schedule) { n.Ceilings[2].LimitKW = new(-1.0) }, "(ceiling 3)"},
-		"one is a year off": {func(_ *site, n *Schedule) { n.Ceilings[2] = Ceiling{at(4e7), at(5e7), new(1.0)} }, "more than a year ahead"},
-		"all have passed":   {func(_ *site, n *Schedule) { n.Ceilings = []Ceiling{{at(-99), at(-9), new(1.0)}} }, "has passed"},
-		"it names nothing":  {func(_ *site, n *Schedule) { n.Replaces = "sunday" }, "no schedule has that id"},
+		"it is for another supply": {func(_ *site, n *Schedule) { n.Feed = "row-a" }, "give the same feed"},
+		"two overlap":              {func(_ *site, n *Schedule) { n.Ceilings[1].EndAt = at(7201) }, "ceiling 3 starts at 2027-01-05T14:00:00Z, before ceiling 2 ends"},
+		"one has no limit":         {func(_ *site, n *Schedule) { n.Ceilings[2].LimitKW = nil }, "ceiling 3 needs"},
+		"one is negative":          {func(_ *site, n *Schedule) { n.Ceilings[2].LimitKW = new(-1.0) }, "(ceiling 3)"},
+		"one is a year off":        {func(_ *site, n *Schedule) { n.Ceilings[2] = Ceiling{at(4e7), at(5e7), new(1.0)} }, "more than a year ahead"},
+		"all have passed":          {func(_ *site, n *Schedule) { n.Ceilings = []Ceiling{{at(-99), at(-9), new(1.0)}} }, "has passed"},
+		"it names nothing":         {func(_ *site, n *Schedule) { n.Replaces = "sunday" }, "no schedule has that id"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t)
