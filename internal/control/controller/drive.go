@@ -181,6 +181,9 @@ func (s *site) plan() (sent bool) {
 		roster: roster, loads: decision.Loads[:min(len(decision.Loads), roster.SlotCount)], history: s.history, slow: s.slow,
 		duplicates: feed.Ask(s.lead, (*membership.Tracker).Duplicates), lead: s.lead,
 	})
+	if last != nil {
+		s.savings.add(&last.account, nowS-last.atS)
+	}
 	if last != nil && last.account.State != status.State {
 		s.log.Info("state changed", "state", status.State, "command", status.CommandID,
 			"target_kw", status.TargetKW, "delivered_kw", status.DeliveredKW, "reason", status.Reason)

@@ -67,6 +67,7 @@ type site struct {
 
 	planSeconds   prometheus.Histogram
 	absorbSeconds prometheus.Counter
+	savings       savings
 
 	// latest is nil unless this controller plans.
 	latest   atomic.Pointer[outcome]
@@ -104,13 +105,13 @@ func newSite(n *node.Node, hub *feed.Hub, commands commands, settings planner.Se
 	s := &site{
 		name: n.Name, config: n.Config, clock: n.Clock, log: n.Log, hub: hub, commands: commands, about: n.About,
 		settings:    settings,
-		planSeconds: newPlanSeconds(), absorbSeconds: newAbsorbSeconds(),
+		planSeconds: newPlanSeconds(), absorbSeconds: newAbsorbSeconds(), savings: newSavings(),
 	}
 	s.loop = loop.New(func() loop.Planner { return planner.New(s.settings) })
 	s.peers = newPeers(n, s)
 	s.week = n.Config.Week()
 	s.loop.SetWeek(s.week)
-	n.Metrics.MustRegister(s.planSeconds, s.absorbSeconds, collector(s.metrics), collector(s.rosterMetrics))
+	n.Metrics.MustRegister(s.savings, s.planSeconds, s.absorbSeconds, collector(s.metrics), collector(s.rosterMetrics))
 	return s
 }
 

@@ -5,6 +5,7 @@ package admit
 import (
 	"slices"
 
+	"github.com/ebbgate/ebbgate/internal/core/energy"
 	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/model"
@@ -131,6 +132,8 @@ type Account struct {
 	// admitted counts the commits since the last report, and declined the proposals that did not fit.
 	admitted, declined uint32
 	notices            notices
+	// meter is nil unless MeterEnergy has been called.
+	meter *energy.Meter
 }
 
 // totals sums the tickets.
@@ -354,6 +357,7 @@ func (a *Account) Commit(nowS float64, t *Ticket) bool {
 	a.move(t, prefilling)
 	a.queueOnRank(nowS, t)
 	a.observer.committed(nowS, t)
+	a.beginShare(nowS, t)
 	a.noteOutset(nowS, t)
 	a.sharing.claims.took(t.tenant.Rank)
 	steps := pace{account: a}.steps(a.owed)
@@ -380,6 +384,7 @@ func (a *Account) queueLast(t *Ticket) {
 func (a *Account) beginDecoding(nowS float64, t *Ticket) {
 	a.move(t, decoding)
 	a.observer.prefilled(nowS, t)
+	t.share.read(nowS)
 	a.correctQueues()
 	a.observer.setStep(a.kvTokens-a.owed.tokens, a.skewS(nil))
 	t.seen.steps = a.observer.clocks.steps
@@ -436,6 +441,7 @@ func (a *Account) Counted(t *Ticket, promptTokens int) {
 	}
 	a.kvTokens += int(t.copies) * int(counted-t.promptTokens)
 	t.promptTokens, t.densestTokens, t.dueTokens, t.counted = counted, counted, counted, true
+	t.share.counted(a, t)
 	if t.reuse != nil && t.reuse.context != nil {
 		t.reuse.context.Count(int(counted))
 	}
@@ -484,6 +490,7 @@ func (a *Account) Abandon(nowS float64, t *Ticket) {
 		return
 	}
 	a.observer.left(nowS, t)
+	t.share.end(nowS)
 	if t.stage != reserved {
 		a.unforeseen.freedTokens += float64(t.kvTokens())
 	} else {

@@ -185,6 +185,7 @@ func (p *prefixes) noteWait(waitS, missS float64) {
 
 // Cached records how much of a prompt the engine says that it took from its cache.
 func (a *Account) Cached(nowS float64, t *Ticket, cachedTokens int) {
+	t.share.cached(a, t, cachedTokens)
 	if t.reuse == nil {
 		return
 	}

@@ -98,6 +98,8 @@ type Ticket struct {
 	holdS, coveredS float32
 	// fetchS is the time to fetch its context from its worker, or what a load from a tier may take.
 	fetchS float32
+	// share is nil until its commit, and if the account meters no energy.
+	share *share
 }
 
 // stallS is how long its prompt is likely to hold up the engine's answers.

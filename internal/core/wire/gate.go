@@ -115,6 +115,8 @@ type Attach struct {
 	Reader uint64 `cbor:",omitempty"`
 	// Again is set if that request was reading the run until its stream broke.
 	Again bool `cbor:",omitempty"`
+	// WantsUsage, which the shell fills in, is as in a commit.
+	WantsUsage bool `cbor:",omitempty"`
 }
 
 // Streamer is the last Reader to have joined a run. It is zero while the request that started the run has it.

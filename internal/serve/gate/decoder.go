@@ -79,6 +79,7 @@ func (f *fetch) askWorker(ctx context.Context, call upstream.Call) bool {
 	endpoint, _ := chat.EndpointAt(call.Path) // only the tokenizer has another path
 	var reply gatelink.Prefilled
 	asked := &gatelink.Prefill{Endpoint: endpoint, CallID: call.RequestID, Trace: call.Trace, Body: chat.PrefillBody(call.Body), Work: f.work}
+	asked.Owner = r.origin.apiKey
 	asked.Decoder = wire.Decoder{Gate: r.in.gate.Identity.Name, Index: r.in.index}
 	f.ownIDs = r.tokenize(ctx, asked.Body)
 	if !r.tell(f.router, asked) || f.router.stream.Expect(&reply) != nil {

@@ -164,6 +164,7 @@ func (r *run) step(event func(core.Now)) {
 // close tells the readers of the end, and keeps the answer for a repeat. failure is nil for a whole answer.
 func (r *run) close(failure *gatelink.Failure) {
 	r.ended, r.failure = true, failure
+	r.in.update(func(now core.Now) { r.takeUsage(now.S) })
 	r.releaseIfRead()
 	var cause fleet.Cause
 	if failure != nil {

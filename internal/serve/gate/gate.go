@@ -30,6 +30,7 @@ import (
 	core "github.com/ebbgate/ebbgate/internal/core/run"
 	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
+	"github.com/ebbgate/ebbgate/internal/serve/joules"
 	"github.com/ebbgate/ebbgate/internal/serve/requestlog"
 	"github.com/ebbgate/ebbgate/internal/serve/strain"
 )
@@ -101,6 +102,7 @@ type Gate struct {
 	unfetched unfetched
 	sweepers  sweepers
 	metrics   *metrics
+	energy    *joules.Counter
 
 	// life ends when the gate has stopped serving. Runs and checks end with it.
 	life     context.Context //nolint:containedctx // they outlive the calls that start them
@@ -133,6 +135,7 @@ func New(ctx context.Context, options Options) (*Gate, error) {
 		g.instances = append(g.instances, in)
 	}
 	g.metrics, g.sweepers.clock = newMetrics(g), g.Clock
+	g.energy = joules.NewCounter(g.Clock, mostEnergySeries, g.Metrics)
 	g.life = ctx
 	g.askEngines(ctx)
 	return g, nil
@@ -186,6 +189,7 @@ func (g *Gate) Report(nowS float64) []report.Instance {
 			states[index].MeasuredW = g.MeasuredW(nowS, g.Machine.Engines[index].GPUs)
 		}
 		g.metrics.reported(index, states[index])
+		in.countRest(nowS, &states[index])
 	}
 	return states
 }

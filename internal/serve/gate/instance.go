@@ -12,6 +12,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/control/feed"
 	"github.com/ebbgate/ebbgate/internal/core/admit"
+	"github.com/ebbgate/ebbgate/internal/core/energy"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/health"
 	"github.com/ebbgate/ebbgate/internal/core/model"
@@ -62,6 +63,7 @@ type instance struct {
 	mu      sync.Mutex
 	spec    plan.Instance
 	account *admit.Account
+	meter   *energy.Meter
 	state   core.Instance
 	// probeErr and canaryErr are why those checks last failed.
 	probeErr, canaryErr error
@@ -97,6 +99,7 @@ func newInstance(g *Gate, index int, settings config.Engine) (*instance, error) 
 		spec:    plan.Instance{Name: settings.Name, Pool: settings.DeclaredPool(), Revision: fleet.Revision(settings.Revision, g.Revision), Profile: profile.OnAnyRank()},
 		account: admit.New(profile.OnAnyRank(), settings.DeclaredPool(), g.Classes),
 	}
+	in.meter = in.account.MeterEnergy(g.Clock.NowS())
 	in.connector.Store(new(connectorProof))
 	in.proved.Store(&proofs{})
 	in.fetches = fetches{disk: newFetchDisk(g.DataDir, "fetches", settings.URL), open: map[string]float64{}, failed: recentCalls{}, fenced: recentCalls{}}

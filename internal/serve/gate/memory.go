@@ -186,10 +186,11 @@ func (r *run) awaitReply(ctx context.Context, replyBytes int) error {
 	return nil
 }
 
-// releaseIfRead gives back the run's memory once it has ended and has no reader. The caller holds mu.
+// releaseIfRead gives back the run's memory, and counts its last energy, once it has ended and has no reader. The caller holds mu.
 func (r *run) releaseIfRead() {
 	if r.ended && len(r.readers) == 0 {
 		r.release()
+		r.countUntold()
 	}
 }
 

@@ -25,6 +25,8 @@ type reader struct {
 	behind bool
 	// busy is set while a goroutine sends on the stream, and for good after its last message.
 	busy bool
+	// wantsUsage is its router's word that it can read that.
+	wantsUsage bool
 }
 
 func (rd *reader) reached(mark []byte) {
@@ -83,7 +85,7 @@ func (r *run) attach(stream *gatelink.Stream, asked *wire.Attach, from chat.Prog
 		return nil, wire.Void
 	}
 	rd := r.addReader(stream, from)
-	rd.behind, rd.busy = true, true
+	rd.behind, rd.busy, rd.wantsUsage = true, true, asked.WantsUsage
 	if r.answer != nil && !r.catchUp(rd) {
 		r.readers = r.readers[:len(r.readers)-1]
 		if !whole && len(r.readers) > 0 {
@@ -146,7 +148,8 @@ func (r *run) deliver(rd *reader, batch *gatelink.Batch) {
 	pending := &rd.pending
 	switch {
 	case rd.busy || !r.owes(rd):
-	case !rd.behind && r.failure == nil && rd.stream.SendNow(r.stamp(pending), batch):
+	case !rd.behind && r.failure == nil && rd.stream.SendNow(r.stamp(pending, rd), batch):
+		r.told(rd)
 		rd.busy = r.ended
 		rd.reached(pending.Mark)
 		*pending = gatelink.Events{Bytes: pending.Bytes[:0], Text: pending.Text[:0], Mark: pending.Mark[:0]}
@@ -160,12 +163,12 @@ func (r *run) owes(rd *reader) bool {
 	return r.ended || rd.behind && r.answer != nil || len(rd.pending.Bytes) > 0 || rd.pending.WholeText
 }
 
-func (r *run) stamp(events *gatelink.Events) *gatelink.Events {
+func (r *run) stamp(events *gatelink.Events, rd *reader) *gatelink.Events {
 	if r.answer != nil {
 		events.Tokens = r.answer.Tokens()
 		events.PromptTokens = r.answer.EnginePromptTokens()
 	}
-	events.Final = r.ended && r.failure == nil
+	events.Final, events.Usage = r.ended && r.failure == nil, r.usageFor(rd)
 	return events
 }
 
@@ -195,7 +198,7 @@ func (r *run) replayBytes(rd *reader) int {
 // sendNext reports whether more may follow.
 func (r *run) sendNext(rd *reader) bool {
 	events, failure := r.take(rd)
-	if events == nil || (len(events.Bytes) > 0 || events.WholeText) && rd.stream.Send(events) != nil || events.Final {
+	if events == nil || worthSending(events) && rd.stream.Send(events) != nil || events.Final {
 		return false
 	}
 	if failure != nil {
@@ -222,13 +225,23 @@ func (r *run) take(rd *reader) (*gatelink.Events, *gatelink.Failure) {
 	events := rd.pending
 	rd.pending = gatelink.Events{}
 	rd.reached(events.Mark)
-	r.stamp(&events)
+	if r.stamp(&events, rd); worthSending(&events) {
+		r.told(rd)
+	}
 	if rd.behind && r.answer != nil { // more parts follow
 		events.Final = false
 		return &events, nil
 	}
-	return &events, r.failure
+	if r.failure == nil {
+		return &events, nil
+	}
+	failure := *r.failure
+	failure.Usage = r.usageFor(rd)
+	r.told(rd)
+	return &events, &failure
 }
+
+func worthSending(events *gatelink.Events) bool { return len(events.Bytes) > 0 || events.WholeText }
 
 func (r *run) detach(rd *reader) {
 	r.mu.Lock()

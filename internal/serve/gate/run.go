@@ -77,6 +77,7 @@ type run struct {
 	reason  *chat.Error
 	ended   bool
 	failure *gatelink.Failure
+	untold  untold
 }
 
 func (r *run) keyed() bool { return r.key != wire.Key{} }
@@ -87,7 +88,7 @@ func (r *run) start(stream *gatelink.Stream, commit *gatelink.Commit) (_ *reader
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	rd := r.addReader(stream, from)
-	r.reason = rejection
+	r.reason, rd.wantsUsage = rejection, commit.WantsUsage
 	if rejection != nil {
 		r.end(fleet.CauseRejected)
 	} else {
@@ -318,6 +319,7 @@ func (r *run) hear(pressed bool) (sweeps int, eager bool) {
 		r.state.SetUnsent(r.answer.Unsent())
 	}
 	r.unheard, r.heardTokens = false, r.tokens
+	r.takeUsage(nowS)
 	if r.answer.Finished() { // its end is about to follow
 		return 0, false
 	}

@@ -22,7 +22,10 @@ func (g *Gate) servePrefill(stream *gatelink.Stream, r *run) {
 	}
 	r.mu.Lock()
 	rd := r.addReader(stream, chat.Progress{})
-	r.step(func(now core.Now) { r.in.state.Commit(now, &r.state, asked.Work) })
+	r.step(func(now core.Now) {
+		r.origin.apiKey = asked.Owner
+		r.in.state.Commit(now, &r.state, asked.Work)
+	})
 	if r.ended {
 		r.deliver(rd, nil)
 	} else {

@@ -77,6 +77,8 @@ type Commit struct {
 	Silences int `cbor:",omitempty"`
 	// EventIDs asks for an id in each event, though the run has no idempotency key. Its request has one at another site.
 	EventIDs bool `cbor:",omitempty"`
+	// WantsUsage asks for the run's Usage in its pieces. A router of 0.7.0 could not read those, and does not ask.
+	WantsUsage bool `cbor:",omitempty"`
 	// Namespace keeps the names that the request gives its engine apart from other senders'.
 	Namespace chat.Namespace `cbor:",omitempty"`
 	// Owner is the name of its API key. It goes to this site's gates, and never to a peer.
@@ -94,6 +96,8 @@ type Events struct {
 	// Tokens counts the answer's tokens so far, and PromptTokens is the engine's count of the prompt, or 0.
 	Tokens, PromptTokens int
 	Final                bool
+	// Usage is set only for a reader that has asked for it.
+	Usage wire.Usage
 }
 
 // Failure ends a run without a whole answer.
@@ -113,6 +117,8 @@ type Failure struct {
 	End *wire.End `cbor:",omitempty"`
 	// OnlyThisPrompt says that a worker can hand over others. It comes with fleet.CausePrefillFailed.
 	OnlyThisPrompt bool `cbor:",omitempty"`
+	// Usage is as in Events.
+	Usage wire.Usage `cbor:",omitzero"`
 }
 
 // Lease takes one of an API key's places for as long as its stream is open.

@@ -28,6 +28,8 @@ type Prefill struct {
 	Trace  map[string]string `cbor:",omitempty"`
 	Body   []byte
 	Work   run.Work `cbor:",omitzero"`
+	// Owner is the Commit's.
+	Owner string `cbor:",omitempty"`
 	// Decoder is the sender.
 	Decoder wire.Decoder `cbor:",omitzero"`
 	// Fence is set by a router of 0.7.0 if that decoder serves nobody, and fetches the context only to wait out a stall.

@@ -109,7 +109,7 @@ func (c *call) forwardMessage(a *action.Forward) gatelink.Forward {
 	message.Traits.Key, message.Tenant, message.Chain = c.apiKey.Alias(), admit.Tenant{Rank: c.Tenant.Rank}, nil
 	message.Commit.EventIDs = c.Keyed()
 	if message.Join != nil {
-		message.Commit = gatelink.Commit{RequestID: c.id, Trace: message.Commit.Trace, Mark: message.Commit.Mark}
+		message.Commit = gatelink.Commit{RequestID: c.id, Trace: message.Commit.Trace, Mark: message.Commit.Mark, WantsUsage: true}
 	}
 	return message
 }
@@ -125,7 +125,7 @@ func (c *call) relayAway(a *action.Relay) event.Event {
 	to.stream.SetPatience(func(silentS float64) float64 {
 		return need.PeerSilenceS(c.rt.Clock.NowS()-silentS, int(to.contextTokens.Load()))
 	})
-	failure := to.stream.Follow(to)
+	failure := to.follow()
 	switch {
 	case to.dropped:
 		return nil

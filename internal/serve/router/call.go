@@ -63,6 +63,7 @@ type call struct {
 	// textTokens is the length at its last text. It and the engine's count of the prompt are for the request log.
 	textTokens, enginePromptTokens int
 	model                          wire.Model
+	uncounted                      uncounted
 	// ranAt names the other site that had its last run, if one did.
 	ranAt string
 	// replyBytes is what a gate should set aside for the answer.

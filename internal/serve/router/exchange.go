@@ -56,7 +56,7 @@ func symptomOf(err error) reach.Symptom {
 func (c *call) attach(a *action.Attach) event.Event {
 	var attached wire.Attached
 	var err error
-	a.Attach.Mark = string(c.mark)
+	a.Attach.Mark, a.Attach.WantsUsage = string(c.mark), true
 	c.attached, err = c.rt.ask(c.ctx, a.Gate, a.Wait, &a.Attach, &attached)
 	if err != nil {
 		return event.Unanswered{Symptom: symptomOf(err)}

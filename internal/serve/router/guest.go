@@ -91,6 +91,8 @@ type guest struct {
 	admitted bool
 	// joins is set if it only asks for the rest of a run.
 	joins bool
+	// wantsUsage is its first router's word that it can read that.
+	wantsUsage bool
 	// keepText, if set, is due once it has been admitted.
 	keepText func()
 }
@@ -166,6 +168,7 @@ func (g *guest) serve(f *gatelink.Forward) {
 		_, _ = g.stream.Read(make([]byte, 1)) // the peer has nothing more to send, so this returns when it leaves
 	}()
 	g.stream.SendDeltas()
+	g.wantsUsage = f.Commit.WantsUsage
 	class := g.rt.classes.Load().Named(f.Class)
 	g.to, g.releasePlace = g, func() {} // the first router holds the place under the key's cap
 	g.Router, g.sendVerdict = g.rt.core, g.tell
@@ -175,7 +178,7 @@ func (g *guest) serve(f *gatelink.Forward) {
 	defer g.responded()
 	if g.admitted && g.end.Outcome != wire.Cancelled {
 		if g.end.Outcome != wire.Completed {
-			_ = g.stream.Send(&gatelink.Failure{End: &g.end, Reason: g.reason}) // the peer takes a dead stream in the same way
+			_ = g.stream.Send(&gatelink.Failure{End: &g.end, Reason: g.reason, Usage: g.wholeUsage(true)}) // the peer takes a dead stream in the same way
 		}
 		// A draining router stays until the end has arrived. The first site may wait long for its table, and have no copy of the text.
 		for g.rt.Clock.Sleep(g.ctx, keytable.RenewS/2) {
@@ -227,12 +230,17 @@ func (g *guest) pass(events *gatelink.Events) bool {
 	if events.Final && g.Key.OfPeersCallers() {
 		g.sendWholeAnswer()
 	}
+	events.Usage = g.wholeUsage(events.Final)
 	return g.stream.Send(events) == nil
 }
 
-func (g *guest) passNow(events *gatelink.Events) bool { return g.stream.SendNow(events, nil) }
-func (g *guest) gone() bool                           { return g.ctx.Err() != nil }
-func (g *guest) copies() int                          { return 1 }
-func (g *guest) withdraw() bool                       { return !g.admitted }
+func (g *guest) passNow(events *gatelink.Events) bool {
+	events.Usage = wire.Usage{}
+	return g.stream.SendNow(events, nil)
+}
+
+func (g *guest) gone() bool     { return g.ctx.Err() != nil }
+func (g *guest) copies() int    { return 1 }
+func (g *guest) withdraw() bool { return !g.admitted }
 
 func (g *guest) answersWithin(context.Context, time.Duration) bool { return true }

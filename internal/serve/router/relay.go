@@ -44,7 +44,7 @@ func (c *call) relay(a *action.Relay) event.Event {
 		}
 		defer c.rt.Clock.Repeat(reach.PromptS, to.leaveIfUnheard)()
 	}
-	failure := to.stream.Follow(to)
+	failure := to.follow()
 	switch {
 	case to.dropped:
 		return nil
@@ -83,6 +83,7 @@ func (c *call) commit(silences int) *gatelink.Commit {
 	return &gatelink.Commit{
 		RequestID: c.id, Endpoint: c.request.Endpoint, Trace: c.spans.Pass(c.trace), Body: c.request.Body, Mark: string(c.mark), Text: c.text,
 		StreamUnsafe: c.apiKey.StreamUnsafe, Silences: silences, Summary: c.request.Summary, EventIDs: c.eventIDs, Namespace: c.charge.namespace,
+		WantsUsage: true,
 	}
 }
 
@@ -102,6 +103,16 @@ type delivery struct {
 	counted bool
 	// contextTokens is 0 until the first token.
 	contextTokens atomic.Int64
+}
+
+// follow is its stream's Follow.
+func (d *delivery) follow() *gatelink.Failure {
+	failure := d.stream.Follow(d)
+	if failure != nil {
+		d.meter(failure.Usage)
+	}
+	d.countEnergy()
+	return failure
 }
 
 func (d *delivery) leaveIfUnheard() (againS float64) {
@@ -129,6 +140,7 @@ func (d *delivery) AwaitRoom(bytes int) bool {
 
 func (d *delivery) Take(events *gatelink.Events) bool {
 	defer d.charge.endPiece()
+	d.meter(events.Usage)
 	if !d.charge.awaitScores(d.ctx, len(events.Bytes)) {
 		return false
 	}
@@ -169,8 +181,10 @@ func (d *delivery) confirm() bool {
 }
 
 func (d *delivery) TakeNow(events *gatelink.Events) bool {
+	usage := events.Usage // which a guest clears
 	taken := !d.hold.Holds(d.ends(events)) && d.to.passNow(events)
 	if taken {
+		d.meter(usage)
 		d.note(events)
 	}
 	return taken

@@ -34,6 +34,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/report"
 	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
+	"github.com/ebbgate/ebbgate/internal/serve/joules"
 	"github.com/ebbgate/ebbgate/internal/serve/requestlog"
 	"github.com/ebbgate/ebbgate/internal/serve/strain"
 	"github.com/ebbgate/ebbgate/internal/serve/tracing"
@@ -97,6 +98,7 @@ type Router struct {
 	classes     atomic.Pointer[fleet.Classes]
 	links       *gatelink.Client
 	metrics     *metrics
+	energy      *joules.Counter
 	memory      *memory
 	triage      strain.Triage
 	heartbeats  heartbeats
@@ -156,7 +158,7 @@ func New(options Options) *Router {
 	})
 	rt.incarnation = rand.Uint64()
 	rt.life, rt.giveUp = context.WithCancel(context.Background())
-	rt.metrics = newMetrics(rt)
+	rt.metrics, rt.energy = newMetrics(rt), joules.NewCounter(rt.Clock, mostEnergySeries, rt.Metrics)
 	rt.links.GaveUp = func(gate reach.Gate) {
 		rt.metrics.linksGivenUp.Inc()
 		rt.Log.Warn("gave up a link that fell silent: its answers continue elsewhere", "gate", gate.Name, "address", gate.HostPort)
