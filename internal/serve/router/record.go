@@ -14,6 +14,9 @@ import (
 // A lost machine moves hundreds of answers at once, so the node's own log tells of only a few.
 const troubleLinesPerS, troubleLinesAtOnce = 1, 10
 
+// slowEngine is a slowdown that no error of a profile explains.
+const slowEngine = 1.5
+
 func (c *call) outcome(err *chat.Error) (outcome requestlog.Outcome, reason string) {
 	switch {
 	case err == nil:
@@ -73,8 +76,8 @@ func (c *call) row(err *chat.Error) requestlog.Row {
 func (c *call) record(err *chat.Error) {
 	rt, status, row := c.rt, c.Status(), c.row(err)
 	c.spans.End(&row)
-	if (row.Late || len(row.Moves) > 0) && rt.troubleLines.Allow() {
-		rt.Log.Info("an answer was late or moved", "request_id", c.id, "late", row.Late, "instance", row.Instance, "moves", row.MovesText(),
+	if (row.Late || len(row.Moves) > 0 || row.EngineSlowdown >= slowEngine) && rt.troubleLines.Allow() {
+		rt.Log.Info("a slow or moved answer", "request_id", c.id, "late", row.Late, "instance", row.Instance, "moves", row.MovesText(),
 			"engine_slowdown", row.EngineSlowdown)
 	}
 	if row.Outcome == requestlog.Failed {
