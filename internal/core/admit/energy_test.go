@@ -199,13 +199,13 @@ func TestEachKeysEnergyIsWithinFivePercentOfItsTrueShareAndTheSumWithinTwo(t *te
 				for index := range uint64(instances) {
 					trueJ += c.run(t, seed+1, index, told, want)
 				}
-				toldJ, wantJ, worst := 0.0, 0.0, 0.0
+				toldJ, sharedJ, worst := 0.0, 0.0, 0.0
 				for key := range want {
 					assert.InEpsilon(t, want[key], told[key], 0.05, key)
-					toldJ, wantJ, worst = toldJ+told[key], wantJ+want[key], max(worst, told[key]/want[key]-1, 1-told[key]/want[key])
+					toldJ, sharedJ, worst = toldJ+told[key], sharedJ+want[key], max(worst, told[key]/want[key]-1, 1-told[key]/want[key])
 				}
 				require.Len(t, want, len(spenders)+1)
-				require.InEpsilon(t, trueJ, wantJ, 0.003, "the rule shares out all of the true energy")
+				require.InEpsilon(t, trueJ, sharedJ, 0.003, "the rule shares out all of the true energy")
 				assert.InEpsilon(t, trueJ, toldJ, 0.02)
 				t.Logf("the worst key is off by %.1f%%, and the sum by %+.1f%%", 100*worst, 100*(toldJ/trueJ-1))
 			}
