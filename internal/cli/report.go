@@ -62,7 +62,7 @@ func newReport() *cobra.Command {
 		if format == "text" {
 			timeline, _ := client.Timeline(cmd.Context(), id) // The report is whole without it.
 			if _, forArea := report.(*settlement.AreaReport); forArea {
-				printFact(cmd.OutOrStdout(), "Timelines", "each site keeps that of its own part, so run this at a site that was slow")
+				printFact(cmd.OutOrStdout(), "Timelines", "a site has only that of its own part, so run this at each site that was slow")
 			}
 			printTimeline(cmd.OutOrStdout(), timeline)
 		}

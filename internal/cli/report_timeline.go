@@ -21,7 +21,7 @@ func printTimeline(w io.Writer, t *timeline.Timeline) {
 		printFact(w, "Timeline", "from reaching %s: durable after %s, planned after %s, acknowledged after %s",
 			t.Leader, formatSpan(t.DurableS), formatSpan(&t.PlannedS), formatSpan(t.AcknowledgedS))
 	} else {
-		printFact(w, "Timeline", "from its start: planned by %s after %s", t.Leader, formatSpan(&t.PlannedS))
+		printFact(w, "Timeline", "from %s, when it was already durable: planned by %s after %s", formatInstant(t.From), t.Leader, formatSpan(&t.PlannedS))
 	}
 	printDelivery(w, t.Delivery)
 	for _, next := range t.Takeovers {
@@ -59,6 +59,9 @@ func describeHeld(held timeline.Held) (text string) {
 			text += " of the key " + held.APIKey
 		}
 		text += fmt.Sprintf(", %d tokens in %.1f s", held.Tokens, held.AtS-*held.BeganS)
+		if *held.BeganS > 1 {
+			text += fmt.Sprintf(", begun %.0f s into the cut", *held.BeganS)
+		}
 		if held.RequestID != "" {
 			text += ", request " + held.RequestID
 		}
@@ -72,7 +75,9 @@ func describeHeld(held timeline.Held) (text string) {
 func printDelivery(w io.Writer, d timeline.Delivery) {
 	for i, a := range []timeline.Arrivals{d.Routers, d.Gates} {
 		text := fmt.Sprintf("%d of %d reported the plan%s", a.Done, a.Count, formatProgress(a.Progress))
-		if len(a.Last) > 0 {
+		if d.CutShort && a.Done < a.Count {
+			text += "; that leader was lost before it could hear from the rest"
+		} else if len(a.Last) > 0 {
 			text += "; the last was " + a.Last[0].Node
 		}
 		printFact(w, []string{"  Routers", "  Gates"}[i], "%s", text)

@@ -81,7 +81,9 @@ func (b *Book) Sent(sent Sent) {
 		last.Timeline.Delivery = b.deliver(&sent)
 	case last.Turn != now:
 		if last.Turn, b.delivery = now, nil; len(last.Timeline.Takeovers) < mostTakeovers {
-			last.Timeline.Takeovers = append(last.Timeline.Takeovers, Takeover{min(b.lastPlanS, sent.AtS) - last.StartS, b.deliver(&sent)})
+			lastPlanS, before := min(b.lastPlanS, sent.AtS)-last.StartS, last.Timeline.lastDelivery()
+			before.CutShort = lastPlanS-before.PlannedS < tellS && before.Gates.Done+before.Routers.Done < before.Gates.Count+before.Routers.Count
+			last.Timeline.Takeovers = append(last.Timeline.Takeovers, Takeover{lastPlanS, b.deliver(&sent)})
 		}
 	}
 	ageS := sent.AtS - last.StartS
@@ -150,11 +152,7 @@ func (b *Book) describe() {
 	if b.delivery == nil {
 		return
 	}
-	t := &b.last().Timeline
-	into := &t.Delivery
-	if count := len(t.Takeovers); count > 0 {
-		into = &t.Takeovers[count-1].Delivery
-	}
+	into := b.last().Timeline.lastDelivery()
 	into.Routers, into.Gates = b.delivery.routers.describe(), b.delivery.gates.describe()
 }
 

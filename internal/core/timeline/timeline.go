@@ -17,7 +17,7 @@ const mostNamed, mostBusy = 5, 10
 
 // Timeline is one command's. Its times are site seconds after From.
 type Timeline struct {
-	// From is when the command reached the leader or, if it did not take effect at once, when it started.
+	// From is when the command reached the leader or, if that is not known or it did not take effect at once, when it began to bind.
 	From time.Time `json:"from" cbor:"-"`
 	// DurableS is when a quorum had it on disk, and AcknowledgedS when the leader replied. Only one that took effect at once has them.
 	DurableS      *float64 `json:"durable_s,omitempty"`
@@ -41,6 +41,16 @@ type Delivery struct {
 	PlannedS float64  `json:"planned_s"`
 	Routers  Arrivals `json:"routers"`
 	Gates    Arrivals `json:"gates"`
+	// CutShort is set if that controller was replaced while it still listened, so that more nodes may have had the plan than told it.
+	CutShort bool `json:"cut_short,omitempty"`
+}
+
+// lastDelivery is that of the latest leader that the timeline names.
+func (t *Timeline) lastDelivery() *Delivery {
+	if count := len(t.Takeovers); count > 0 {
+		return &t.Takeovers[count-1].Delivery
+	}
+	return &t.Delivery
 }
 
 // Takeover is the delivery of another controller's first plan. LastPlanS is when the last plan that it had from the one before was made.

@@ -129,6 +129,7 @@ func TestANewLeaderGoesOnWithTheClosedInstances(t *testing.T) {
 	require.Len(t, got.Takeovers, 1)
 	next := got.Takeovers[0]
 	assert.Equal(t, []any{"second", 2.1, 2.5, new(2.625)}, []any{next.Leader, next.LastPlanS, next.PlannedS, next.Gates.AllS})
+	assert.Equal(t, []bool{true, false}, []bool{got.CutShort, next.CutShort}, "no node had told the first leader")
 	assert.Nil(t, s.Draining)
 }
 

@@ -35,10 +35,13 @@ function phases(timeline) {
     ...[half_s, p90_s, all_s].map((atS) => cell(after(atS))),
     untilS > 0 && count > 0 ? bar(all_s ?? untilS, p90_s, half_s) : cell(""),
   ];
-  /** @type {(role: string, arrivals: Arrivals) => HTMLElement[]} */
-  const arrival = (role, arrivals) =>
-    spread(`On the ${role}`, arrivals).with(-1, cell(arrivals.last?.[0] ? `the last was ${arrivals.last[0].node}` : "", "quiet"));
-  const delivery = (/** @type {Delivery} */ { routers, gates }) => [arrival("routers", routers), arrival("gates", gates)];
+  /** @param {Delivery} told */
+  const delivery = ({ routers, gates, cut_short }) =>
+    Object.entries({ routers, gates }).map(([role, arrivals]) => {
+      let note = arrivals.last?.[0] ? `the last was ${arrivals.last[0].node}` : "";
+      if (cut_short && arrivals.done < arrivals.count) note = "that leader was lost before it could hear from the rest";
+      return spread(`On the ${role}`, arrivals).with(-1, cell(note, "quiet"));
+    });
   return table(
     ["Phase", "Done", "Half", "90%", "All", ""],
     [
@@ -71,10 +74,11 @@ function heldTable(title, when, instances) {
     cell(after(at_s)),
     cell(api_key ?? "–"),
     cell(answer_began_s === undefined ? "–" : `${figure(answer_tokens ?? 0)} tokens in ${after(at_s - answer_began_s)}`),
+    cell(answer_began_s === undefined ? "–" : `${figure(Math.abs(answer_began_s))} s ${answer_began_s > 0 ? "into" : "before"} the cut`),
     cell(slowdown > 0 ? `${figure(slowdown, 1)}×` : "–", slowdown >= slowRatio ? "warn" : ""),
     cell(request_id ?? "", "quiet"),
   ];
-  const heads = ["Machine", "Instance", when, "API key", "Oldest answer", "Step time", "Request"];
+  const heads = ["Machine", "Instance", when, "API key", "Oldest answer", "Begun", "Step time", "Request"];
   return instances.length > 0 ? [make("h3", "", title), table(heads, instances.map(cells))] : [];
 }
 

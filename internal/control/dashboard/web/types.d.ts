@@ -182,6 +182,7 @@ interface Delivery {
   planned_s: number;
   routers: Arrivals;
   gates: Arrivals;
+  cut_short?: boolean;
 }
 
 /** timeline.Progress */
