@@ -129,6 +129,12 @@ func TestThePageStaysSmallAtACampus(t *testing.T) {
 			assert.Less(t, size.Arr()[1].Int(), 100_000, path)
 		}
 	}
+	sees := func(selector, pattern string) {
+		require.EventuallyWithT(t, func(c *assert.CollectT) {
+			assert.Regexp(c, pattern, page.MustElement(selector).MustText())
+		}, time.Minute, 50*time.Millisecond)
+	}
+	sees("#notices", "96 more warnings")
 	size := page.MustEval(`() => [document.querySelectorAll("*").length, document.documentElement.scrollHeight]`).Arr()
 	t.Logf("the page has %d elements, and is %d pixels high", size[0].Int(), size[1].Int())
 	assert.Less(t, size[0].Int(), 2500)
@@ -137,10 +143,9 @@ func TestThePageStaysSmallAtACampus(t *testing.T) {
 		page.MustScreenshotFullPage(filepath.Join(dir, "campus.png"))
 	}
 
-	text := func(selector string) string { return page.MustElement(selector).MustText() }
-	assert.Regexp(t, `(?s)Off\s+5,999\s+gpu-06000, .* and 5,995 more\s+Stuck\s+1\s+gpu-11000 \(<img src=x`, text("#rests"))
-	assert.Contains(t, text("#nodes"), "6,000 up, 6,000 resting")
-	assert.Regexp(t, `^row-4\s.*over by 3.0 kW`, text("#feed-rows"), "a feed that is over its ceiling comes first")
+	sees("#rests", `(?s)Off\s+5,999\s+gpu-06000, .* and 5,995 more\s+Stuck\s+1\s+gpu-11000 \(<img src=x`)
+	sees("#nodes", "6,000 up, 6,000 resting")
+	sees("#feed-rows", `^row-4\s.*over by 3.0 kW`) // A feed that is over its ceiling comes first.
 	assert.True(t, page.MustEval(`() => [...document.querySelectorAll("canvas")].every((map) =>
 		map.getBoundingClientRect().bottom <= map.closest(".card").getBoundingClientRect().bottom)`).Bool(), "the map stays in its card")
 	assert.Empty(t, page.MustElements(`img[src="x"]`))

@@ -61,7 +61,7 @@ export class Chart {
   /** Asks for the history, if that is due. */
   async renew() {
     const [windowS, askedAt, last] = [Number(this.#window.value), performance.now(), this.#history];
-    const dueMs = last?.windowS === windowS ? 1000 * Math.min(Math.max(windowS / renewalsPerWindow / last.clock_scale, 0.7), 10) : 0;
+    const dueMs = last?.windowS === windowS ? 1000 * Math.min(Math.max(windowS / renewalsPerWindow, 0.7) / last.clock_scale, 10) : 0;
     if (askedAt >= (last?.askedAt ?? 0) + dueMs) this.#history = { ...(await getHistory(windowS)), windowS, askedAt };
   }
 
