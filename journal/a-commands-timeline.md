@@ -3,7 +3,7 @@
 ## The problem
 
 [0.7.0's table](where-the-time-goes-0.7.md) needed a patched build to say when a command was durable and when each node had its plan. It then needed 1,043 logs, and each host's clock offset.
-An operator whose cut came late could learn none of that. [The manual](../docs/control-api.md#a-commands-timeline) has what the leader now keeps.
+An operator whose cut came late could learn none of that. [The manual](../docs/control-api.md#a-commands-timeline) has what the leader now keeps, and [a later entry](whose-answers-held-a-cut.md) what its first use added.
 
 ## When a node had the plan
 
