@@ -28,6 +28,7 @@
 
 ## Left by the work on 0.8.0, with no test
 
+- An engine that has just started still takes a request as a last resort before its seams are proved. Such a run is not mended, so vLLM's parsers can spoil its tool call. That showed on a starved host, before readiness waited for the proof.
 - On a site of 10 kW, the trial prompts of a gate that restarts once made the meter's true reading of 12.5 kW look like a spike. Health was then `degraded` for minutes.
 - In a fleet with no `--revision`, a site of 0.7.0 sends nothing to an upgraded peer. The changelog gives the order that avoids it.
 - A site with no prefill workers can lose an engine to [the rule for lost fetches](what-an-engine-remembers.md), if that engine has a NIXL connector, has had a raw completion of at most 5 tokens and an aborted prompt, and its gate has no record.

@@ -220,7 +220,7 @@ func (g *Gate) Ready() error {
 		in.mu.Lock()
 		fault := in.fault()
 		if fault == nil && in.untried() {
-			fault = fmt.Errorf("engine %s: its cache is being tried", in.name())
+			fault = fmt.Errorf("engine %s: its cache and its parsers are being tried", in.name())
 		}
 		faults = append(faults, fault)
 		tested = tested && in.state.Health() != health.Unknown && !in.untried()

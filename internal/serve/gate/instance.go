@@ -191,7 +191,7 @@ func (in *instance) tick() {
 // leavesToOthers reports whether another instance had better be asked. An engine whose list is slow keeps
 // the conversations that it has cached. It keeps all its work in a cut, since the instances that would wake may be as slow.
 func (in *instance) leavesToOthers(propose *wire.Proposal, cutting bool) bool {
-	if in.awaitsProofs(propose) || in.awaitsIsolation(propose) {
+	if in.awaitsProofs(propose) || in.awaitsIsolation(propose) || in.untried() && !propose.LastResort {
 		return true
 	}
 	if in.engine.Listing().Took >= upstream.SlowListing && !propose.LastResort && !propose.Home && !cutting {

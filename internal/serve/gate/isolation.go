@@ -28,8 +28,10 @@ func (in *instance) proveIsolation(ctx context.Context, model string, proof *ups
 	return err == nil
 }
 
-// untried reports whether the engine is up, and turns requests away only until its first trial ends. The caller holds mu.
-func (in *instance) untried() bool { return in.state.Up() && !in.tried && !in.postponed.on }
+// untried reports whether the engine is up, and turns requests away only until the first tries of its proofs end. The caller holds mu.
+func (in *instance) untried() bool {
+	return in.state.Up() && !in.postponed.on && (!in.tried || in.engine.Proved().Whole && in.proved.Load().awaited(in.gate.Strain.AwakeS()))
+}
 
 // awaitsIsolation reports whether a request must go elsewhere until the engine's isolation is proved.
 // A last resort may wait for that here, unless the wait would make it late. The caller holds mu.

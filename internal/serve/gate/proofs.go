@@ -41,6 +41,12 @@ const (
 // pending reports whether it is not yet known if the engine continues a message, and asking again soon should tell.
 func (p *proofs) pending() bool { return !p.seamsKnown && p.failures < maxProofFailures }
 
+// awaited reports whether new requests had better go elsewhere for now. Until the seams are known, a run cannot mend what
+// vLLM's parsers spoil, and a client would get a broken tool call.
+func (p *proofs) awaited(nowS float64) bool {
+	return p.pending() && (!p.isolationKnown || nowS-p.begunS < proofTryS)
+}
+
 // takesMoved reports whether the engine should get an answer that has begun. One that cannot continue it would
 // have to write the same text again, or end in an error, so others are tried first. While that is unknown, the answer had better wait a little.
 func (p *proofs) takesMoved(nowS float64, propose *wire.Proposal) bool {

@@ -14,20 +14,46 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/health"
 )
 
+// withholdSeams has an engine refuse the proof of its seams until ready is set.
+func withholdSeams(m *machine, ready *atomic.Bool) {
+	m.large.answers.Store(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		raw, _ := io.ReadAll(r.Body)
+		r.Body = io.NopCloser(bytes.NewReader(raw))
+		if !bytes.Contains(raw, []byte("cache_salt")) && !bytes.Contains(raw, []byte("logprobs")) && !ready.Load() { // that proof has neither
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		m.large.chat(w, r)
+	}))
+}
+
+func TestNewRequestsAvoidAnEngineWhoseParsersAreNotYetProved(t *testing.T) {
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		var ready atomic.Bool
+		var slow *machine
+		s := newSite(t, layout{machines: 2, clockScale: 1, prepare: func(m *machine) {
+			if slow == nil {
+				slow = m
+				withholdSeams(m, &ready)
+			}
+		}})
+		s.setScript(func(r run, _ int) step {
+			assert.False(t, r.number > 0 && r.engine == slow.large, "it got a client's request")
+			return emit
+		})
+		for range 10 {
+			s.send(ask{}).requireWhole(t, answerTokens)
+		}
+		assert.ErrorContains(t, slow.gate.Ready(), "are being tried")
+		ready.Store(true)
+		s.await("the gate to be ready", func() bool { return slow.gate.Ready() == nil })
+	})
+}
+
 func TestAMovedAnswerWaitsForAnEngineThatIsNotYetProved(t *testing.T) {
 	sockettest.OnFakeTime(t, func(t *testing.T) {
 		var ready atomic.Bool
-		s := newSite(t, layout{machines: 2, clockScale: 1, prepare: func(m *machine) {
-			m.large.answers.Store(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				raw, _ := io.ReadAll(r.Body)
-				r.Body = io.NopCloser(bytes.NewReader(raw))
-				if !bytes.Contains(raw, []byte("cache_salt")) && !bytes.Contains(raw, []byte("logprobs")) && !ready.Load() { // the proof of a continuation has neither
-					w.WriteHeader(http.StatusServiceUnavailable)
-					return
-				}
-				m.large.chat(w, r)
-			}))
-		}})
+		s := newSite(t, layout{machines: 2, clockScale: 1, prepare: func(m *machine) { withholdSeams(m, &ready) }})
 		s.setScript(func(r run, k int) step {
 			if r.number > 1 || k < 5 {
 				return emit
