@@ -88,6 +88,15 @@ func TestLifeTableDoesNotTakeTheFirstToEndForAll(t *testing.T) {
 	assert.Greater(t, table.Survival(nil).Past(500), 1000.0)
 }
 
+func TestLifeTableLearnsFromTheOldestAnswersOfYoungTraffic(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	var table LifeTable
+	serve(&table, 90, func() uint32 { return uint32(440 * math.Exp(0.5*random.NormFloat64())) })
+	survival := table.Survival(nil)
+	assert.GreaterOrEqual(t, survival.SeenTokens(), 800.0, "the oldest is 890 tokens long")
+	assert.InDelta(t, 0.116, survival.Beyond(800), 0.025)
+}
+
 func TestATailIsRememberedLongerThanTheBulk(t *testing.T) {
 	table := LifeTable{Shift: 1}
 	learn := func(answers int, tokens uint32) {

@@ -141,9 +141,20 @@ func (t *LifeTable) seenBands() int {
 	return min(len(t.Ended), 1)
 }
 
+// frontBins counts the bins after the resolved ones that still say something. In young traffic those span the last third of
+// the oldest answer. Only a table of single bins has any, since a Census tells of an answer's passing as soon as of its end.
+func (t *LifeTable) frontBins(resolvedBins int) (bins int) {
+	const leastLeft = 3
+	for bin := resolvedBins; t.Shift == 0 && bin < len(t.Ended) && t.Ended[bin]+t.Passed[bin] >= leastLeft; bin++ {
+		bins++
+	}
+	return bins
+}
+
 // Survival returns the distribution that the table has learned. prior, which may be nil, fills in where it has seen little.
 func (t *LifeTable) Survival(prior *Survival) *Survival {
-	ownBins, priorBins := t.seenBands()<<t.Shift, 0
+	resolvedBins := t.seenBands() << t.Shift
+	ownBins, priorBins := resolvedBins+t.frontBins(resolvedBins), 0
 	if prior != nil {
 		priorBins = prior.seenBins
 	}
@@ -153,6 +164,9 @@ func (t *LifeTable) Survival(prior *Survival) *Survival {
 		var ended, passed float64
 		if bin < ownBins {
 			ended, passed = float64(t.Ended[bin>>t.Shift]), float64(t.Passed[bin>>t.Shift])
+		}
+		if resolvedBins <= bin && bin < ownBins { // those that are still in the bin are halfway through it, on average
+			passed += max(float64(t.Passed[bin-1])-ended-passed, 0) / 2
 		}
 		keep := t.keepWithin(bin, (passed+unseenAnswers)/(ended+passed+unseenAnswers))
 		if bin < priorBins {
