@@ -58,7 +58,7 @@ func (f *Forecaster) Deepest(edited Allocation) *Curve {
 		c.Power[h], c.Noise[h] = f.Power(fewest, h), noiseKW*noiseKW
 		meansKW[h] = c.Power[h].Mean
 		c.Power[h].Variance = max(c.Power[h].Variance-c.Noise[h], 0)
-		c.Power[h] = c.Power[h].Plus(around(f.fallError(edited.Moves) * (f.Site.KW - meansKW[h])))
+		c.Power[h] = c.Power[h].Plus(Around(0, f.fallError(edited.Moves) * (f.Site.KW - meansKW[h])))
 	}
 	f.Site.AddCooling(HorizonsS[:Settled], meansKW[:])
 	for h, kw := range meansKW {
@@ -99,7 +99,7 @@ func (c *Curve) meanHeld() (meanHeld Normal) {
 		meanHeld.Mean += share * c.Power[h].Mean
 		deviation += share * math.Sqrt(c.Power[h].Variance+lastingNoise*c.Noise[h])
 	}
-	return meanHeld.Plus(around(deviation))
+	return meanHeld.Plus(Around(0, deviation))
 }
 
 // FirmKW is the largest cut from a baseline that would surely be at its share by a deadline, stay there, and be held whole.
@@ -128,6 +128,9 @@ func (c *Curve) HeldKW(baselineKW, fromS float64) float64 {
 	}
 	return kw
 }
+
+// SpareKW is what a promise keeps for an instance that is awake beyond the fewest.
+func (c *Curve) SpareKW() float64 { return c.spareKW.Mean }
 
 func (c *Curve) withSpare() *Curve {
 	spared := *c

@@ -21,5 +21,5 @@ func (n Normal) Times(factor float64) Normal {
 	return Normal{factor * n.Mean, factor * factor * n.Variance}
 }
 
-// around is an error with that standard deviation.
-func around(deviation float64) Normal { return Normal{Variance: deviation * deviation} }
+// Around has a mean and a standard deviation.
+func Around(mean, deviation float64) Normal { return Normal{mean, deviation * deviation} }

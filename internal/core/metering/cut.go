@@ -18,17 +18,19 @@ type Cut struct {
 	// ProvenKW is the lesser of the two, once the metered cut is carried forward by what work has done since the reading.
 	// With no meter to check it, it is the machines' own cut less the error in that.
 	ProvenKW, ProvenErrorKW float64
+	// AheadKW is the part of a steep fall that has probably come since the last reports. ProvenKW leaves it out.
+	AheadKW float64
 	// DoubtKW is the part of the meter's last word that ProvenKW allows for, and NowKW does not.
 	DoubtKW float64
 }
 
 // Cut counts from the baseline that a command is steered by.
 func (e *Estimator) Cut(commandID string, baselineKW float64) Cut {
-	// The baseline and the floor are means of many readings, which leaves half of one reading's miss. The age of the reports adds to that.
-	const averagedMiss = 0.8
+	// The baseline and the floor are means of many readings, which leaves half of one reading's miss.
+	const averagedMiss = 0.5
 	b, m := e.basisOf(commandID), &e.Meter
 	unseenKW := math.Hypot(e.draw.wanderKW(), b.ErrorKW)
-	cut := Cut{DoubtKW: e.doubtKW(), ProvenErrorKW: math.Hypot(averagedMiss*e.MissKW(), unseenKW)}
+	cut := Cut{AheadKW: e.aheadKW, DoubtKW: e.doubtKW(), ProvenErrorKW: math.Hypot(averagedMiss*e.MissKW(), unseenKW)}
 	cut.ProvenKW = baselineKW + e.lacksKW(b) - e.NowKW() - e.aheadKW - e.surgeKW() - cut.DoubtKW
 
 	ownBaselineKW := baselineKW + e.correctionKW(b)

@@ -62,5 +62,6 @@ func TestWhenTrafficFallsUnderACeilingStatusGivesTheWholeCut(t *testing.T) {
 	require.Greater(t, cutKW, 20.0)
 	assert.InEpsilon(t, cutKW, s.last.Status.DeliveredKW, 0.1)
 	assert.InEpsilon(t, cutKW, s.last.Status.DeliverableKW, 0.1)
+	assert.InEpsilon(t, cutKW, s.last.Status.ForecastCutKW, 0.1)
 	assert.LessOrEqual(t, s.last.Status.DeliverableKW, s.last.Status.DeliveredKW)
 }

@@ -24,13 +24,6 @@ const (
 	// While power falls the estimate may run ahead of it, so a cut is announced only when it has been there for confirmS.
 	// One that was missing after its deadline must have been back for reconfirmS, in which a meter has usually shown it.
 	confirmS, reconfirmS = 0.7, 3.0
-	// The cut that can be delivered is given cautionDeviations under its mean, since too high a
-	// figure costs an operator more than too low a one.
-	cautionDeviations = 0.5
-	// Until its hold, a short cut's figures are within honestShare of the truth even if that is doubtDeviations under its mean.
-	honestShare, doubtDeviations = 0.1, 2
-	// secondsNoise is the share of the noise in steered power that is left in the mean of a second.
-	secondsNoise = 0.75
 	// Once a hold has begun, the cut that can be delivered is that of nearS ahead.
 	nearS = 2.0
 )
@@ -152,10 +145,8 @@ func (p *Planner) judge(nowS float64, order *plan.Order, wakingKW float64) deliv
 	sinceS, noiseKW := nowS-order.DeadlineFromS(), p.allocator.NoiseKW()
 
 	toHoldS := max(forecast.HeldFromS-sinceS, nearS)
-	// A small cut is aimed well past what is asked, because power wanders about the aim. The mean of a second wanders less.
-	wanderKW := secondsNoise * noiseKW
-	aimKW := atMostKW(forecast.Normal{Mean: order.BaselineKW - p.allocator.LastingTargetKW(nowS+toHoldS, order), Variance: wanderKW * wanderKW})
-	d.deliverableKW = min(p.likelyHeldKW(order, sinceS, toHoldS), max(aimKW, order.CutKW, p.fallenKW(order, d.deliveredKW)))
+	hold := p.prospectOf(order, &cut, toHoldS, p.allocator.LastingTargetKW(nowS+toHoldS, order))
+	d.deliverableKW = hold.likelyKW(order.CutKW)
 	heldKW := d.deliverableKW
 	if sinceS >= forecast.HeldFromS {
 		heldKW = min(heldKW, d.deliveredKW)
@@ -215,36 +206,12 @@ func (p *Planner) judge(nowS float64, order *plan.Order, wakingKW float64) deliv
 	}
 	d.reason = p.whyShort(order, dueKW(0), exposedKW)
 	if sinceS < forecast.HeldFromS {
-		d.deliveredKW = atMostKW(forecast.Normal{Mean: d.deliveredKW}.Plus(p.claimError(order)))
-		d.deliverableKW = min(d.deliverableKW, p.surelyHeldKW(order, toHoldS, d.deliveredKW))
+		d.deliveredKW = atMostKW(p.presentCut(&cut, d.deliveredKW))
+		d.deliverableKW = min(d.deliverableKW, p.surelyKW(hold.deepest, &cut, d.deliveredKW))
 		d.deliveredKW -= surgeKW * (1 - numeric.Fade(plan.PeriodS, model.PowerLagS)) // that much can come before the next plan
 		d.shortfallKW = max(d.shortfallKW, dueKW(toHoldS)-d.deliverableKW)
 	}
 	return d
-}
-
-// fallenKW is the part of a delivered cut that would stay with no command, because traffic has fallen since the baseline.
-// Nothing steers such a site back up to its aim. A leader that has yet to learn the traffic would take it all to have fallen.
-func (p *Planner) fallenKW(order *plan.Order, deliveredKW float64) float64 {
-	if p.latest.WatchedS < forecast.DeadlineS {
-		return math.Inf(-1)
-	}
-	return min(order.BaselineKW-p.allocator.UncutKW(), deliveredKW) - doubtDeviations*p.allocator.NoiseKW()
-}
-
-// atMostKW is the figure to give for a cut. Where honestShare of it is less than its error, the rest of that counts against it.
-func atMostKW(cut forecast.Normal) float64 {
-	lowKW := cut.Above(-doubtDeviations)
-	return min(cut.Mean, lowKW+honestShare*math.Abs(lowKW))
-}
-
-func (p *Planner) claimError(order *plan.Order) forecast.Normal {
-	errorKW := p.cutOf(order).ProvenErrorKW
-	variance := errorKW * errorKW
-	for _, pool := range p.pools {
-		variance += math.Pow(pool.ReadingErrorW()/1000, 2)
-	}
-	return forecast.Normal{Variance: variance}
 }
 
 // cutOf takes an order that has been put in the terms of the estimate.
@@ -260,44 +227,6 @@ func (p *Planner) promisedKW(order *plan.Order, cutKW float64) float64 {
 	}
 	marginKW := max(estimateError*cutKW, deviations*max(p.cutOf(order).ProvenErrorKW, p.power.MissKW()))
 	return min(forecast.DeadlineShare*cutKW+marginKW, wholeShare*cutKW, cutKW)
-}
-
-// cutAhead is the deepest cut that there can be at a time ahead.
-func (p *Planner) cutAhead(order *plan.Order, aheadS float64) forecast.Normal {
-	if !p.followed(order) {
-		return forecast.Normal{Mean: p.cutOf(order).ProvenKW}
-	}
-	cut := p.trustedCurve().At(aheadS + p.forecaster.AgeS).Times(-1)
-	cut.Mean += order.BaselineKW - p.cutOf(order).DoubtKW - p.sharedKW()
-	if !order.Ceiling { // power that counts twice only makes a ceiling safer
-		cut.Mean -= p.power.UnprovableKW()
-	}
-	return cut
-}
-
-// likelyHeldKW is the deepest cut to expect at a time ahead, sinceS into a command.
-func (p *Planner) likelyHeldKW(order *plan.Order, sinceS, aheadS float64) float64 {
-	if sinceS >= forecast.HeldFromS && p.contact.cutOff { // the meter is newer than the reports that a forecast starts from
-		return p.cutOf(order).ProvenKW
-	}
-	return p.cutAhead(order, aheadS).Above(-cautionDeviations)
-}
-
-// surelyHeldKW is the deepest cut that can be promised for a time ahead. The forecast has the fewest instances awake,
-// but a pool that is packed so tightly has about one more: one that a request has overflowed to, or that is yet to empty.
-// That one does not take back what is delivered already, and steady.
-func (p *Planner) surelyHeldKW(order *plan.Order, aheadS, deliveredKW float64) float64 {
-	cut, spareKW := p.cutAhead(order, aheadS).Plus(p.claimError(order)), 0.0
-	for _, pool := range p.pools {
-		if pool.Busy > 0 {
-			spareKW = max(spareKW, pool.WakeW()/1000)
-		}
-	}
-	if p.awaitsClients() {
-		cut.Mean = min(cut.Mean, deliveredKW-p.allAwakeKW())
-	}
-	cut.Mean -= numeric.Clamp(cut.Above(doubtDeviations)-deliveredKW, 0, spareKW)
-	return atMostKW(cut)
 }
 
 // followed reports whether nodes act on the command. Those that had it when they were last heard follow its schedule.

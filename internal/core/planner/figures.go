@@ -46,12 +46,7 @@ func (p *Planner) figuresOf(nowS float64, order *plan.Order, cut *metering.Cut) 
 	} else if sinceS < forecast.HeldFromS {
 		f.ForecastInS = forecast.HeldFromS - sinceS
 	}
-	// Steering takes power to its target, or as near as the deepest cut gets.
-	ahead := p.cutAhead(order, f.ForecastInS)
-	if aimKW := order.BaselineKW - p.allocator.TargetKW(nowS+f.ForecastInS); aimKW < ahead.Mean {
-		noiseKW := p.allocator.NoiseKW()
-		ahead = forecast.Normal{Mean: aimKW, Variance: noiseKW * noiseKW}
-	}
+	ahead := p.prospectOf(order, cut, f.ForecastInS, p.allocator.TargetKW(nowS+f.ForecastInS)).expected()
 	if p.allocator.Hold.Free { // nothing is steered
 		ahead.Mean = cut.ProvenKW
 	}
