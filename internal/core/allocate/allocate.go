@@ -97,6 +97,9 @@ func (a *Allocator) Step(order *plan.Order, roles []plan.Role) Choice {
 		laid := a.layOut(p, commanded, roles)
 		if laid.Steered() && !shedding && !a.flooded(p) {
 			a.f.Expect(p, a.chosen.Allocation, a.Lanes[p.ID].BriefBusy)
+			if commanded && a.Command.InForce {
+				a.f.CheckFloor(p, a.fewest, a.chosen.Busy[p.ID]-int(a.Lanes[p.ID].Headroom*float64(a.fewest.Busy[p.ID])))
+			}
 		}
 		laid.Waiting = a.pace(p, choice.Routing.Held, commanded)
 		choice.Pools = append(choice.Pools, laid)
