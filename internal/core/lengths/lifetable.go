@@ -141,20 +141,31 @@ func (t *LifeTable) seenBands() int {
 	return min(len(t.Ended), 1)
 }
 
-// frontBins counts the bins after the resolved ones that still say something. In young traffic those span the last third of
-// the oldest answer. Only a table of single bins has any, since a Census tells of an answer's passing as soon as of its end.
-func (t *LifeTable) frontBins(resolvedBins int) (bins int) {
+// counted reports whether the table takes a Census, which tells of an answer's passing as soon as of its end.
+func (t *LifeTable) counted() bool { return t.Shift == 0 }
+
+// seenBins is how many bins rest on evidence. A counted table's go on for as long as a few answers have left each.
+func (t *LifeTable) seenBins() int {
 	const leastLeft = 3
-	for bin := resolvedBins; t.Shift == 0 && bin < len(t.Ended) && t.Ended[bin]+t.Passed[bin] >= leastLeft; bin++ {
+	bins := t.seenBands() << t.Shift
+	for t.counted() && bins < len(t.Ended) && t.Ended[bins]+t.Passed[bins] >= leastLeft {
 		bins++
 	}
 	return bins
 }
 
+// inside is how many answers are still in a bin, or 0 if that is not known. On average they have outlasted half of it.
+// In young traffic they are many, and to leave them out would make answers seem shorter than they are.
+func (t *LifeTable) inside(bin int) float64 {
+	if !t.counted() || bin == 0 {
+		return 0
+	}
+	return float64(max(t.Passed[bin-1]-t.Ended[bin]-t.Passed[bin], 0))
+}
+
 // Survival returns the distribution that the table has learned. prior, which may be nil, fills in where it has seen little.
 func (t *LifeTable) Survival(prior *Survival) *Survival {
-	resolvedBins := t.seenBands() << t.Shift
-	ownBins, priorBins := resolvedBins+t.frontBins(resolvedBins), 0
+	ownBins, priorBins := t.seenBins(), 0
 	if prior != nil {
 		priorBins = prior.seenBins
 	}
@@ -163,10 +174,7 @@ func (t *LifeTable) Survival(prior *Survival) *Survival {
 	for bin := range s.seenBins {
 		var ended, passed float64
 		if bin < ownBins {
-			ended, passed = float64(t.Ended[bin>>t.Shift]), float64(t.Passed[bin>>t.Shift])
-		}
-		if resolvedBins <= bin && bin < ownBins { // those that are still in the bin are halfway through it, on average
-			passed += max(float64(t.Passed[bin-1])-ended-passed, 0) / 2
+			ended, passed = float64(t.Ended[bin>>t.Shift]), float64(t.Passed[bin>>t.Shift])+t.inside(bin)/2
 		}
 		keep := t.keepWithin(bin, (passed+unseenAnswers)/(ended+passed+unseenAnswers))
 		if bin < priorBins {
