@@ -88,20 +88,6 @@ func TestLifeTableDoesNotTakeTheFirstToEndForAll(t *testing.T) {
 	assert.Greater(t, table.Survival(nil).Past(500), 1000.0)
 }
 
-func TestLifeTableLearnsFromTheOldestAnswersOfYoungTraffic(t *testing.T) {
-	const sites = 40
-	random := rand.New(rand.NewPCG(1, 1))
-	var seenTokens, beyond float64
-	for range sites {
-		var table LifeTable
-		serve(&table, 90, func() uint32 { return uint32(440 * math.Exp(0.5*random.NormFloat64())) })
-		survival := table.Survival(nil)
-		seenTokens, beyond = seenTokens+survival.SeenTokens()/sites, beyond+survival.Beyond(800)/sites
-	}
-	assert.Greater(t, seenTokens, 820.0, "the oldest is 890 tokens long")
-	assert.InDelta(t, 0.116, beyond, 0.01)
-}
-
 func TestATailIsRememberedLongerThanTheBulk(t *testing.T) {
 	table := LifeTable{Shift: 1}
 	learn := func(answers int, tokens uint32) {

@@ -141,31 +141,9 @@ func (t *LifeTable) seenBands() int {
 	return min(len(t.Ended), 1)
 }
 
-// counted reports whether the table takes a Census, which tells of an answer's passing as soon as of its end.
-func (t *LifeTable) counted() bool { return t.Shift == 0 }
-
-// seenBins is how many bins rest on evidence. A counted table's go on for as long as a few answers have left each.
-func (t *LifeTable) seenBins() int {
-	const leastLeft = 3
-	bins := t.seenBands() << t.Shift
-	for t.counted() && bins < len(t.Ended) && t.Ended[bins]+t.Passed[bins] >= leastLeft {
-		bins++
-	}
-	return bins
-}
-
-// inside is how many answers are still in a bin, or 0 if that is not known. On average they have outlasted half of it.
-// In young traffic they are many, and to leave them out would make answers seem shorter than they are.
-func (t *LifeTable) inside(bin int) float64 {
-	if !t.counted() || bin == 0 {
-		return 0
-	}
-	return float64(max(t.Passed[bin-1]-t.Ended[bin]-t.Passed[bin], 0))
-}
-
 // Survival returns the distribution that the table has learned. prior, which may be nil, fills in where it has seen little.
 func (t *LifeTable) Survival(prior *Survival) *Survival {
-	ownBins, priorBins := t.seenBins(), 0
+	ownBins, priorBins := t.seenBands()<<t.Shift, 0
 	if prior != nil {
 		priorBins = prior.seenBins
 	}
@@ -174,7 +152,7 @@ func (t *LifeTable) Survival(prior *Survival) *Survival {
 	for bin := range s.seenBins {
 		var ended, passed float64
 		if bin < ownBins {
-			ended, passed = float64(t.Ended[bin>>t.Shift]), float64(t.Passed[bin>>t.Shift])+t.inside(bin)/2
+			ended, passed = float64(t.Ended[bin>>t.Shift]), float64(t.Passed[bin>>t.Shift])
 		}
 		keep := t.keepWithin(bin, (passed+unseenAnswers)/(ended+passed+unseenAnswers))
 		if bin < priorBins {
