@@ -11,7 +11,8 @@ import (
 // The forecast's fewest instances carry the work on average. Whether routers can find the room on them shows only in gates' declines.
 // So under a limit, a pool whose gates decline often gets more than its fewest, out of the power that the aim leaves and that of work
 // which can wait. The limit comes first: headroom is given up before the aim is, no harsher lever is pulled for it, and no offer
-// counts on it. See journal/finding-room.md.
+// counts on it. Only a pool that draws more than forecast even so loses some of its offer (forecast.PastErrors' LooseShare).
+// See journal/finding-room.md.
 
 const (
 	// aimedDeclines is how many declines a pool may have for each admission.
@@ -38,12 +39,17 @@ func (a *Allocator) followDeclines() {
 	}
 }
 
+// headroomOf is how many instances a pool should have beyond its fewest.
+func (a *Allocator) headroomOf(pool int, fewest forecast.Allocation) int {
+	return int(a.Lanes[pool].Headroom * float64(fewest.Busy[pool]))
+}
+
 // withHeadroom returns the fewest instances with their headroom, but no more than most has, and what that adds to power.
 func (a *Allocator) withHeadroom(fewest, most forecast.Allocation) (roomy forecast.Allocation, addedKW float64) {
 	roomy = fewest
 	roomy.Busy = slices.Clone(fewest.Busy)
 	for id, busy := range fewest.Busy {
-		added := min(int(a.Lanes[id].Headroom*float64(busy)), max(most.Busy[id]-busy, 0))
+		added := min(a.headroomOf(id, fewest), max(most.Busy[id]-busy, 0))
 		roomy.Busy[id] += added
 		addedKW += float64(added) * a.f.Pools[id].WakeW() / 1000
 	}

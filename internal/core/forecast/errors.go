@@ -23,7 +23,7 @@ const (
 	leastFactor, mostFactor = 0.5, 9
 )
 
-// PastErrors compares what each pool was forecast to draw Soon with what it then drew. It is the only place where the forecast learns.
+// PastErrors compares what each pool was forecast to draw with what it then drew. It is the only place where the forecast learns.
 type PastErrors struct {
 	// BiasW has one entry a pool. It is a loop: it moves toward each error, which it then takes away, so it settles where errors average 0.
 	BiasW []float64
@@ -33,8 +33,8 @@ type PastErrors struct {
 	// Measured is the mean fourth power of the site's recent errors upward, and Modelled what that would be if they were
 	// normal, with the model's variance. A cut is lost to rare bursts, which a mean square would make too little of.
 	Measured, Modelled float64
-	// Floors has one entry a pool.
-	Floors []Floor `cbor:",omitempty"`
+	// LooseShare has one entry a pool. It is how many more instances than were forecast have stayed awake in a cut, as a share of the fewest.
+	LooseShare []float64 `cbor:",omitempty"`
 
 	pools []awaited
 }
@@ -45,10 +45,11 @@ type awaited struct {
 	drawnW  float64
 	count   int
 	pending []expectation
-	// steered is set if the last plan steered it. cut is set if this plan has checked its Floor, and cutting if the last did.
-	steered, cut, cutting bool
+	// steered is set if the last plan steered it.
+	steered bool
 	// briefBusy is how many closed instances that plan expected brief requests to keep busy.
 	briefBusy float64
+	floor     floorChecks
 }
 
 type expectation struct {
@@ -58,11 +59,10 @@ type expectation struct {
 
 // Clone copies what has been learned, for a successor.
 func (past *PastErrors) Clone() PastErrors {
-	clone := PastErrors{BiasW: slices.Clone(past.BiasW), BriefW: slices.Clone(past.BriefW), Measured: past.Measured, Modelled: past.Modelled}
-	for _, floor := range past.Floors {
-		clone.Floors = append(clone.Floors, Floor{LooseShare: floor.LooseShare})
+	return PastErrors{
+		BiasW: slices.Clone(past.BiasW), BriefW: slices.Clone(past.BriefW), LooseShare: slices.Clone(past.LooseShare),
+		Measured: past.Measured, Modelled: past.Modelled,
 	}
-	return clone
 }
 
 // Expect records that a pool is being steered to an allocation, so that its forecast can be checked.
@@ -84,8 +84,8 @@ func (past *PastErrors) check(e *Estimate) {
 	if len(past.BriefW) != len(e.Pools) {
 		past.BriefW = make([]Normal, len(e.Pools))
 	}
-	if len(past.Floors) != len(e.Pools) {
-		past.Floors = make([]Floor, len(e.Pools))
+	if len(past.LooseShare) != len(e.Pools) {
+		past.LooseShare = make([]float64, len(e.Pools))
 	}
 	if past.pools == nil {
 		past.pools = make([]awaited, len(e.Pools))
@@ -93,8 +93,8 @@ func (past *PastErrors) check(e *Estimate) {
 	var site Normal
 	for id, p := range e.Pools {
 		past.followBrief(e, p)
+		past.LooseShare[id] *= numeric.Fade(e.ElapsedS, forgetFloorS)
 		errorW, checked := past.pools[id].due(e, p)
-		past.Floors[id].LooseShare *= numeric.Fade(e.ElapsedS, forgetFloorS)
 		if !checked {
 			if len(past.pools[id].pending) == 0 { // the pool is not being steered
 				numeric.Approach(&past.BiasW[id], 0, e.ElapsedS, biasS)
@@ -128,7 +128,7 @@ func (w *awaited) due(e *Estimate, p *Pool) (errorW Normal, found bool) {
 		*w = awaited{drawnW: p.NowW + p.Workers.NowW, count: len(p.Instances)}
 		return errorW, false
 	}
-	w.steered, w.cut, w.cutting = false, false, w.cut
+	w.steered = false
 	numeric.Approach(&w.drawnW, p.NowW+p.Workers.NowW, e.ElapsedS, model.PowerLagS)
 	for len(w.pending) > 0 && w.pending[0].dueS <= e.NowS {
 		errorW, found = Normal{w.drawnW - w.pending[0].watts.Mean, w.pending[0].watts.Variance}, true
@@ -155,7 +155,7 @@ func (past *PastErrors) correctionW(p *Pool, a Allocation, h Horizon) Normal {
 		watts = Normal{Mean: watts.Mean - briefW.Mean}
 	}
 	if h != Soon {
-		watts.Mean = max(watts.Mean, 0) + past.Floors[p.ID].looseW(p, a, h)
+		watts.Mean = max(watts.Mean, 0) + past.looseW(p, a, h)
 	}
 	return watts
 }

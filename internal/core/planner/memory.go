@@ -99,7 +99,7 @@ func (p *Planner) Restore(receivedS float64, memory Memory) {
 	p.restorePeers(&memory, receivedS-memory.AtS)
 	p.allocator.Restore(memory.Allocator, receivedS-memory.AtS)
 	p.forecaster.Errors = memory.Errors.Clone()
-	p.forecaster.Errors.BiasW = make([]float64, len(p.pools))
+	p.forecaster.Errors.BiasW, p.forecaster.Errors.LooseShare = make([]float64, len(p.pools)), make([]float64, len(p.pools))
 	quickTokens := p.quickTokens()
 	for _, f := range p.traffic.Flows {
 		f.renew(p.traffic.SpanS)
@@ -114,6 +114,9 @@ func (p *Planner) Restore(receivedS float64, memory Memory) {
 		p.allocator.Lanes[id] = memory.Allocator.Lanes[wasID]
 		if wasID < len(memory.Errors.BiasW) {
 			p.forecaster.Errors.BiasW[id] = memory.Errors.BiasW[wasID]
+		}
+		if wasID < len(memory.Errors.LooseShare) {
+			p.forecaster.Errors.LooseShare[id] = memory.Errors.LooseShare[wasID]
 		}
 		was := &memory.Pools[wasID]
 		pool.gains = was.Gains
