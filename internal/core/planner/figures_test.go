@@ -131,3 +131,14 @@ func TestAShortCutsOwnFigureHasNoMarginAfterAQuietSpell(t *testing.T) {
 	assert.InDelta(t, cutKW(), s.last.Status.OwnCutKW, 0.5)
 	assert.Less(t, s.last.Status.DeliveredKW, 1.1*cutKW())
 }
+
+func TestAShortCutsFigureKeepsUpWithASteepFall(t *testing.T) {
+	s := newSite()
+	cutKW := s.command(200, 100)
+	for cutKW() < 110 {
+		s.run(plan.PeriodS)
+	}
+	require.Equal(t, planner.Short, s.last.Status.State)
+	assert.InEpsilon(t, cutKW(), s.last.Status.DeliveredKW, 0.1)
+	assert.Less(t, s.last.Status.DeliveredKW, cutKW())
+}
