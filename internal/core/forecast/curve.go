@@ -58,7 +58,7 @@ func (f *Forecaster) Deepest(edited Allocation) *Curve {
 		c.Power[h], c.Noise[h] = f.Power(fewest, h), noiseKW*noiseKW
 		meansKW[h] = c.Power[h].Mean
 		c.Power[h].Variance = max(c.Power[h].Variance-c.Noise[h], 0)
-		c.Power[h] = c.Power[h].Plus(Around(0, f.fallError(edited.Moves) * (f.Site.KW - meansKW[h])))
+		c.Power[h] = c.Power[h].Plus(Around(0, f.fallError(edited.Moves)*(f.Site.KW-meansKW[h])))
 	}
 	f.Site.AddCooling(HorizonsS[:Settled], meansKW[:])
 	for h, kw := range meansKW {
