@@ -24,6 +24,8 @@ const (
 	offeredRestShare = 0.9
 	// surgeShare of the site's power is how far wakes that can wait may take it over its power with every machine on.
 	surgeShare = 0.0025
+	// Rates are known once they rest on watchedS of traffic. At a large site, and after any rise, they never rest on more than leastRateS.
+	watchedS = 0.8 * leastRateS
 	// With no machine allowed to rest, status says every couldRestS which ones could.
 	couldRestS = 10.0
 )
@@ -164,7 +166,7 @@ func (p *Planner) stepRests(nowS, elapsedS float64) {
 		SurgeKW: surgeShare*p.power.PowerKW() + p.unspreadKW(), RiseKWPerS: p.allocator.RampUpKWPerS / 2,
 	}
 	// A leader that is cut off, or has yet to learn the traffic, rests no more machines, and wakes none for want of knowing.
-	informed := e.Learned && e.Obeyed && e.UnheardS == 0 && e.WatchedS >= forecast.DeadlineS
+	informed := e.Learned && e.Obeyed && e.UnheardS == 0 && e.WatchedS >= watchedS
 	if mode.Rests() {
 		kw, commandsKW := p.allocator.RestLackKW()
 		site.LackKW, site.CommandsLackKW = kw/p.restGain()+p.closingKW, commandsKW/p.restGain()+p.closingKW

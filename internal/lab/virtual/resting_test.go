@@ -110,6 +110,14 @@ func TestASiteThatNeverRestsSaysWhichMachinesCouldAndOffersNone(t *testing.T) {
 	assert.Empty(t, status.Rest.Machines)
 }
 
+func TestASiteWithAsManyRequestsAsLarkspurRestsToo(t *testing.T) {
+	t.Parallel()
+	s := load(t, "limits/rest", restScale)
+	s.Fleet.Routers, s.Traffic.Rate = 4, 1000
+	s.Traffic.PromptTokens.Mean, s.Traffic.OutputTokens.Mean = 20, 4
+	assert.NotEmpty(t, statusAt(t, *s, 80).Rest.CouldRest)
+}
+
 func TestAnAutoscalerIsNotToldToRemoveWhatRests(t *testing.T) {
 	t.Parallel()
 	s := load(t, "limits/rest", restScale)
