@@ -11,6 +11,9 @@ One machine cannot answer these. A unit at full size takes over 200 cores, and i
 3. Is its offer within 5% of virtual time's? 0.7.0's was 16% under.
 4. Where does the time go now?
 5. Do a called site and two receivers work across real delay, and through a receiver's loss of power? That needs separate machines, but not many.
+6. Does Larkspur hold 90% of its offer through the same three faults? Its 5,000 instances have not run since 0.7.0.
+7. With no cut at 15,800 requests a second, what does a search cost, and is only what does not fit refused?
+8. Why do a few answers run twice? Routers now log each failed run with its gate and cause, since the earlier records could not tell.
 
 A rehearsal at a twentieth of the size comes first, so that the large run is not spent on a fault of the drill.
 
