@@ -129,6 +129,7 @@ type Reach struct {
 	roundTripS, distantShare, lateShare float64
 	path                                Path[Gate]
 	ebb                                 ebb
+	relapses                            relapses
 	survey                              survey
 	witness                             witness
 	rounds                              rounds
@@ -193,7 +194,7 @@ func (r *Reach) Slow(gate Gate) bool {
 // would come sooner through another. All routers may be as distant, so this is only advice to clients.
 func (r *Reach) Distant() bool {
 	return r.Position() != Mainland || r.senses.Strained() || r.RefusingQueue().Advises() || r.distantShare > 0.5 ||
-		r.lateShare > lossyShare || r.lossyLinks.Shared()
+		r.lateShare > lossyShare || r.lossyLinks.Shared() || r.relapses.advises()
 }
 
 // RoundTripS is the time that a reply takes from any gate, as far as the network between decides it.
@@ -378,6 +379,7 @@ func (r *Reach) Tick() (pings []Gate) {
 	r.quietTicks++
 	r.path.Tick()
 	r.ebb.tick(r.Queue())
+	r.relapses.tick(r.Queue())
 	r.survey.tick()
 	r.lossyLinks.Tick(TickS)
 	r.lossyGates.Tick(TickS)
