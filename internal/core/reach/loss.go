@@ -10,6 +10,9 @@ const (
 	lossMemoryS = 3.0
 	// Under losingShare, hardly a request in 50,000 meets two losses in a row.
 	losingShare = 0.003
+	// A host that stalls has all its links send packets again, which the receivers then report as needless. A resend counts once
+	// that report has had doubtTicks to come.
+	doubtTicks = 5
 	// cleanPackets must have got through for a link to speak against loss.
 	cleanPackets = 30
 	// leastLosing links must agree: with one there is no telling which end is at fault.
@@ -29,12 +32,23 @@ const (
 )
 
 // Resends watches the packets that a gate sends on one link.
-type Resends struct{ sent, resent float64 }
+type Resends struct {
+	sent, resent float64
+	// doubtful has the resends of the latest ticks, the oldest first. They do not count yet.
+	doubtful [doubtTicks]int
+}
 
-// Tick takes the counts since the last. It is due each LinkTickS.
+// Tick takes the counts since the last. resent is less those that have proved needless, so it may be negative. It is due each LinkTickS.
 func (r *Resends) Tick(sent, resent int) Loss {
 	const kept = 1 - LinkTickS/lossMemoryS
-	r.sent, r.resent = kept*r.sent+float64(sent), kept*r.resent+float64(resent)
+	for i := range r.doubtful {
+		needless := min(max(-resent, 0), r.doubtful[i])
+		r.doubtful[i], resent = r.doubtful[i]-needless, resent+needless
+	}
+	lost := r.doubtful[0] + min(resent, 0)
+	copy(r.doubtful[:], r.doubtful[1:])
+	r.doubtful[doubtTicks-1] = max(resent, 0)
+	r.sent, r.resent = kept*r.sent+float64(sent), kept*r.resent+float64(lost)
 	switch {
 	case r.resent > max(losingShare*r.sent, 1/3.0): // a single one fades to that in lossMemoryS
 		return Losing

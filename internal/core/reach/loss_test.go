@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 )
@@ -50,4 +51,18 @@ func TestAVerdictOfLossOutlastsItsEvidenceAndThenEnds(t *testing.T) {
 	assert.True(t, node.Shared())
 	node.Tick(10)
 	assert.False(t, node.Shared())
+}
+
+// When a host stalls, TCP sends packets again that were only late. Word that they were needless comes a little after their acknowledgements.
+func TestAStallIsNotTakenForLoss(t *testing.T) {
+	var links [12]reach.Resends
+	var gate reach.Losses[int]
+	for tick := range 600 {
+		for i := range links {
+			resent := map[int]int{0: 1, 1 + i%4: -1}[tick%20]
+			gate.Note(i, links[i].Tick(2, resent))
+		}
+		gate.Tick(reach.LinkTickS)
+		require.False(t, gate.Shared(), "at tick %d", tick)
+	}
 }
