@@ -45,3 +45,6 @@ func AwaitPeer(ctx context.Context, conn net.Conn, since time.Time) bool {
 	}
 	return true
 }
+
+// PacketCounts are of the data segments that a TCP connection has sent, that it has sent again, and that its peer then had twice. All wrap around.
+type PacketCounts struct{ Sent, Resent, Needless uint32 }

@@ -19,14 +19,13 @@ func RoundTrip(conn net.Conn) (smoothed, least time.Duration, ok bool) {
 	return time.Duration(info.Rtt) * time.Microsecond, time.Duration(info.Min_rtt) * time.Microsecond, true
 }
 
-// Packets counts the data segments that a TCP connection has sent, and those that it sent again and the peer did not have already.
-// Both wrap around. ok is false if there are no such figures, and while a resend is unanswered: the peer may be dead, or only slow.
-func Packets(conn net.Conn) (sent, resent uint32, ok bool) {
+// Packets returns a TCP connection's counts. ok is false if there are none, and while a resend is unanswered: the peer may be dead, or only slow.
+func Packets(conn net.Conn) (counts PacketCounts, ok bool) {
 	info := tcpInfo(conn)
 	if info == nil || info.Retransmits > 0 || info.Retrans > 0 {
-		return 0, 0, false
+		return counts, false
 	}
-	return info.Data_segs_out, info.Total_retrans - info.Dsack_dups, true
+	return PacketCounts{Sent: info.Data_segs_out, Resent: info.Total_retrans, Needless: info.Dsack_dups}, true
 }
 
 // silence is the time since a TCP connection's peer last acknowledged anything, or 0 if there is no such figure.

@@ -11,7 +11,7 @@ import (
 func RoundTrip(net.Conn) (smoothed, least time.Duration, ok bool) { return 0, 0, false }
 
 // Packets has figures only on Linux.
-func Packets(net.Conn) (sent, resent uint32, ok bool) { return 0, 0, false }
+func Packets(net.Conn) (counts PacketCounts, ok bool) { return counts, false }
 
 // SinceData has a figure only on Linux.
 func SinceData(net.Conn) time.Duration { return 0 }

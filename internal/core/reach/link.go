@@ -49,6 +49,8 @@ type Traffic struct {
 	Asked                  bool
 	Heard, Wrote           bool
 	Strained, PeerStrained bool
+	// GateStalls is set while the gate's Stalls say so, and at a router for a while after the gate has.
+	GateStalls bool
 }
 
 // Liveness is one end's watch over a link. The zero value is a router's.
@@ -58,6 +60,8 @@ type Liveness struct {
 	last                   Traffic
 	silentTicks            float64
 	muteTicks, strainTicks int
+	// toldTicks counts down at a gate, from when it last said that it stalls.
+	toldTicks int
 }
 
 // PeerStrained reports whether the peer has lately said that it is short of CPU.
@@ -100,6 +104,9 @@ func (l *Liveness) Tick(t Traffic, shared *SharedFailure) (pulse bool) {
 		l.muteTicks = 0
 	}
 	pulse = t.Strained && (t.Busy || t.Wrote) || l.pulseDue()
+	if l.toldTicks--; l.AtGate && t.GateStalls && t.Busy && l.toldTicks <= 0 {
+		pulse, l.toldTicks = true, stallPulseTicks
+	}
 	if pulse {
 		l.muteTicks = 0
 	}
@@ -133,6 +140,9 @@ func (l *Liveness) Overdue(shared *SharedFailure, needS float64) bool {
 		limitTicks = l.starvedTicks(shared)
 	} else if l.last.Strained || l.PeerStrained() {
 		limitTicks *= strainedFactor
+	}
+	if l.last.GateStalls {
+		limitTicks = max(limitTicks, congestedSilentTicks)
 	}
 	if !l.AtGate {
 		limitTicks = max(limitTicks, shared.own.leastTicks(needS))

@@ -176,10 +176,11 @@ func (r *Reach) Position() Position {
 }
 
 // Beyond reports whether a gate lies beyond the router's island. Unless another has been asked since it failed,
-// and has answered, the network might only have become slow, and be worth waiting for.
+// and has answered, the network might only have become slow, and be worth waiting for. A queue in the router's own
+// path also makes most pings late, while some others come back.
 func (r *Reach) Beyond(gate Gate) bool {
 	failed := r.down[gate]
-	return r.Position() != Mainland && r.upCount() > 0 && failed.silent && r.witness.sentTick >= failed.tick
+	return r.Position() != Mainland && r.upCount() > 0 && failed.silent && r.witness.sentTick >= failed.tick && r.PathState() == Clear
 }
 
 // Hopeless reports whether a gate is worth no more than a wait's LeastS.

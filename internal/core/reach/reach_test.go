@@ -113,17 +113,19 @@ func TestTicksUntilASilentLinkIsGivenUp(t *testing.T) {
 		traffic reach.Traffic
 		want    int
 	}{
-		"busy":             {false, reach.Traffic{AwakeTicks: 1, Busy: true}, 10},
-		"asked":            {false, reach.Traffic{AwakeTicks: 1, Asked: true}, 10},
-		"a long context":   {false, reach.Traffic{AwakeTicks: 1, Busy: true, NeedS: 1}, 8},
-		"the longest":      {false, reach.Traffic{AwakeTicks: 1, Busy: true, NeedS: 9}, 6},
-		"at a gate":        {true, reach.Traffic{AwakeTicks: 1, Busy: true}, 20},
-		"strained":         {false, reach.Traffic{AwakeTicks: 1, Busy: true, Strained: true}, 20},
-		"peer strained":    {false, reach.Traffic{AwakeTicks: 1, Busy: true, PeerStrained: true}, 20},
-		"both strained":    {false, reach.Traffic{AwakeTicks: 1, Busy: true, NeedS: 9, Strained: true, PeerStrained: true}, 20},
-		"both, at a gate":  {true, reach.Traffic{AwakeTicks: 1, Busy: true, Strained: true, PeerStrained: true}, 150},
-		"idle, so never":   {false, reach.Traffic{AwakeTicks: 1}, 200},
-		"paused, so never": {false, reach.Traffic{Busy: true}, 200},
+		"busy":               {false, reach.Traffic{AwakeTicks: 1, Busy: true}, 10},
+		"asked":              {false, reach.Traffic{AwakeTicks: 1, Asked: true}, 10},
+		"a long context":     {false, reach.Traffic{AwakeTicks: 1, Busy: true, NeedS: 1}, 8},
+		"the longest":        {false, reach.Traffic{AwakeTicks: 1, Busy: true, NeedS: 9}, 6},
+		"at a gate":          {true, reach.Traffic{AwakeTicks: 1, Busy: true}, 20},
+		"strained":           {false, reach.Traffic{AwakeTicks: 1, Busy: true, Strained: true}, 20},
+		"peer strained":      {false, reach.Traffic{AwakeTicks: 1, Busy: true, PeerStrained: true}, 20},
+		"both strained":      {false, reach.Traffic{AwakeTicks: 1, Busy: true, NeedS: 9, Strained: true, PeerStrained: true}, 20},
+		"both, at a gate":    {true, reach.Traffic{AwakeTicks: 1, Busy: true, Strained: true, PeerStrained: true}, 150},
+		"a gate that stalls": {false, reach.Traffic{AwakeTicks: 1, Busy: true, NeedS: 9, GateStalls: true}, 40},
+		"at such a gate":     {true, reach.Traffic{AwakeTicks: 1, Busy: true, GateStalls: true}, 40},
+		"idle, so never":     {false, reach.Traffic{AwakeTicks: 1}, 200},
+		"paused, so never":   {false, reach.Traffic{Busy: true}, 200},
 	} {
 		l, ticks := reach.Liveness{AtGate: c.atGate}, 0
 		for ticks < 200 && !l.Overdue(new(reach.SharedFailure), c.traffic.NeedS) {

@@ -27,8 +27,8 @@ const (
 	// opCredit lets the peer send count more bytes on the stream.
 	opCredit
 	opClose
-	// opPulse shows that its sender is alive. Its count is 1 if the sender is short of CPU, and congestedPulse if it is a router on a congested path.
-	// A gate that has been quiet replies with one.
+	// opPulse shows that its sender is alive. Its count is 1 if the sender is short of CPU. A router on a congested path sends
+	// congestedPulse in its place, and a gate that keeps stalling adds that. A gate that has been quiet replies with one.
 	opPulse
 	// opPressure says, by a count of 1 or 0, whether a router would rather have fewer and larger writes.
 	opPressure
@@ -36,7 +36,7 @@ const (
 	opNotice
 
 	frameHeaderBytes = 9
-	// A gate of 0.7.0 takes this for a shortage of CPU.
+	// A node of 0.7.0 takes this for a shortage of CPU.
 	congestedPulse = 2
 )
 
@@ -238,10 +238,7 @@ func (l *link) readFrame(reader *bufio.Reader) error {
 	case op == opData:
 		return l.readData(reader, s, count)
 	case op == opPulse && count > 0:
-		l.heardStrain.Store(true)
-		if count == congestedPulse {
-			l.congestedTicks.Store(congestedHoldsTicks)
-		}
+		l.hearPulse(count)
 	case op == opNotice && l.noticed != nil:
 		l.noticed(int(id), plan.Rough(count))
 	case op == opPressure:

@@ -168,7 +168,7 @@ func TestAStreamThatCannotWaitLeavesASilentLinkAlone(t *testing.T) {
 	}
 	tick := func(count int) (open bool) {
 		for range count {
-			l.tick(1, false, false, new(reach.SharedFailure))
+			l.tick(reach.Traffic{AwakeTicks: 1}, false, new(reach.SharedFailure))
 			open = l.judge(new(reach.SharedFailure))
 		}
 		return open
@@ -246,10 +246,10 @@ func TestAStreamThatGetsNoReplyDoesNotMakeItsGateSeemSilent(t *testing.T) {
 	require.NoError(t, err)
 	stream.Close()
 	<-served
-	gate.tick(1, false, false, new(reach.SharedFailure))
+	gate.tick(reach.Traffic{AwakeTicks: 1}, false, new(reach.SharedFailure))
 	require.Eventually(t, router.heard.Load, 10*time.Second, time.Millisecond)
 	for range 50 {
-		router.tick(1, false, false, new(reach.SharedFailure))
+		router.tick(reach.Traffic{AwakeTicks: 1}, false, new(reach.SharedFailure))
 		require.True(t, router.judge(new(reach.SharedFailure)))
 	}
 }

@@ -17,7 +17,7 @@ import (
 // Larger writes relieve it, and it would be back with the small ones.
 const pressureHoldsS = 30.0
 
-// A router's word that it is congested outlasts the silence after which its link is given up.
+// A router's word that it is congested, or a gate's that it stalls, outlasts the silence after which its link is given up.
 const congestedHoldsTicks = 60
 
 // dormantTicks outlast all that a link's watch remembers of its last use.
@@ -31,26 +31,37 @@ type vitals struct {
 	stirred   atomic.Bool
 	// silenced is set if the link was closed because its peer fell silent.
 	silenced, strained atomic.Bool
-	// congestedTicks counts down at a gate, from when its router last said that it is.
+	// congestedTicks counts down from when the peer last gave that word.
 	congestedTicks atomic.Int32
 	// At a gate: TCP's counts at the last tick, and the reach.LossReport that they led to.
-	resends      reach.Resends
-	sent, resent uint32
-	loss         atomic.Uint32
+	resends reach.Resends
+	packets socket.PacketCounts
+	loss    atomic.Uint32
 	// gateLoses is shared by all of a gate's links.
 	gateLoses *atomic.Bool
 }
 
 // countPackets judges a gate's link by what TCP has had to send again.
-func (l *link) countPackets() reach.Loss {
-	sent, resent, ok := socket.Packets(l.conn)
-	if !ok {
-		sent, resent = l.sent, l.resent
+// late is set if a resend has proved needless.
+func (l *link) countPackets() (loss reach.Loss, late bool) {
+	before := l.packets
+	if now, ok := socket.Packets(l.conn); ok {
+		l.packets = now
 	}
-	loss := l.resends.Tick(int(sent-l.sent), int(int32(resent-l.resent))) // a resend that proves needless is taken back
-	l.sent, l.resent = sent, resent
+	needless := int(l.packets.Needless - before.Needless)
+	loss = l.resends.Tick(int(l.packets.Sent-before.Sent), int(l.packets.Resent-before.Resent)-needless)
 	l.loss.Store(uint32(loss))
-	return loss
+	return loss, needless > 0
+}
+
+// hearPulse takes a pulse's count, if that is not 0. A gate that only stalls has the CPU to answer proposals in the usual time.
+func (l *link) hearPulse(count int) {
+	if count != congestedPulse || l.handle != nil {
+		l.heardStrain.Store(true)
+	}
+	if count&congestedPulse != 0 {
+		l.congestedTicks.Store(congestedHoldsTicks)
+	}
 }
 
 // Loss is what a gate has found of the stream's link, and of its links together.
@@ -68,9 +79,12 @@ func (l *link) dormant(pressed bool) bool {
 	return l.idleTicks > dormantTicks && !l.stirred.Load() && !l.heard.Load() && l.pressed.Load() == pressed
 }
 
-// tick advances the link's liveness by awakeTicks.
-func (l *link) tick(awakeTicks float64, strained, pressed bool, shared *reach.SharedFailure) {
-	traffic := reach.Traffic{AwakeTicks: awakeTicks, Heard: l.heard.Swap(false), Strained: strained, PeerStrained: l.heardStrain.Load()}
+// tick advances the link's liveness, and reports whether it has streams. traffic has what all of the node's links share.
+func (l *link) tick(traffic reach.Traffic, pressed bool, shared *reach.SharedFailure) (busy bool) {
+	traffic.Heard, traffic.PeerStrained = l.heard.Swap(false), l.heardStrain.Load()
+	if l.handle == nil && !shared.BetweenSites {
+		traffic.GateStalls = l.congestedTicks.Load() > 0
+	}
 	l.mu.Lock()
 	if l.pressed.Swap(pressed) != pressed && l.handle == nil && !l.closed {
 		l.enqueue(opPressure, 0, countOf(pressed), nil) // it leaves with the next frame
@@ -106,8 +120,9 @@ func (l *link) tick(awakeTicks float64, strained, pressed bool, shared *reach.Sh
 	case l.handle == nil && shared.Congested():
 		l.send(opPulse, 0, congestedPulse, nil)
 	default:
-		l.send(opPulse, 0, countOf(strained), nil)
+		l.send(opPulse, 0, countOf(traffic.Strained)|congestedPulse*countOf(l.handle != nil && traffic.GateStalls), nil)
 	}
+	return traffic.Busy
 }
 
 // judge ends the streams that have waited for a silent peer as long as they can, or the whole link. It reports whether that is still open.
@@ -180,21 +195,22 @@ func (s *links) watch(ctx context.Context, clk clock.Clock, own *strain.Monitor,
 	var pressedUntilS float64
 	var watched []*link
 	var losses reach.Losses[*link]
+	var stalls reach.Stalls[*link]
 	clk.Every(ctx, reach.LinkTickS, func() {
 		awakeS := own.AwakeS()
-		awakeTicks := (awakeS - lastS) / reach.LinkTickS
+		traffic := reach.Traffic{AwakeTicks: (awakeS - lastS) / reach.LinkTickS, Strained: own.Strained(), GateStalls: stalls.Stalling()}
 		lastS = awakeS
 		if own.Pressed() {
 			pressedUntilS = awakeS + pressureHoldsS
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		pressed := awakeS < pressedUntilS
+		pressed, busy := awakeS < pressedUntilS, 0
 		watched = watched[:0]
 		for l := range s.open {
 			if !l.dormant(pressed) {
 				watched = append(watched, l)
-				l.tick(awakeTicks, own.Strained(), pressed, &shared)
+				busy += countOf(l.tick(traffic, pressed, &shared))
 			}
 		}
 		shared.Tick(reach.PathState(s.path.Load()))
@@ -202,12 +218,17 @@ func (s *links) watch(ctx context.Context, clk clock.Clock, own *strain.Monitor,
 			if !l.judge(&shared) {
 				delete(s.open, l)
 			} else if l.liveness.AtGate {
-				losses.Note(l, l.countPackets())
+				loss, late := l.countPackets()
+				losses.Note(l, loss)
+				if late {
+					stalls.Late(l)
+				}
 			}
 		}
 		clear(watched)
 		s.losing.Store(losses.Shared())
 		losses.Tick(reach.LinkTickS)
+		stalls.Tick(busy)
 	})
 	s.mu.Lock()
 	defer s.mu.Unlock()
