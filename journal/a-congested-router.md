@@ -70,5 +70,5 @@ The second fix has not run on separate machines.
 - **The growth of the router's queue as a sign.** Its estimate leads by up to six times, so a step to 190 ms would have counted, and `faults/slow-island` needs its 0.5 s.
 - A step of over 1.2 s toward the gates outlasts their 2 s before any pulse can ask for patience. A queue that builds up does not.
 - If some links stay prompt for half a second while most bring nothing at all, that is an island as far as anyone can tell.
-- A gate's host that stalls for a second still has its answers moved, since the gap of 3 s leaves no time to find out whether it will be back.
+- A gate's host that stalls for a second with no warning still has its answers moved, since the gap of 3 s leaves no time to find out whether it will be back. [Most give warning](a-stalling-gate.md).
 - A machine that dies while its router is congested is left after up to 4 s, which is past the gap.

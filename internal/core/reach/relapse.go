@@ -2,7 +2,7 @@ package reach
 
 // A router's queue drains once its clients have left, whether or not the cause has gone. If they came back as soon as it had,
 // each wave of them would wait in the next queue, until it was too late for any other router. So a queue that has come back
-// keeps them away for longer each time. That is only advice, and refuses nobody. See journal/a-congested-router.md.
+// keeps them away for longer each time. That is only advice, and refuses nobody. See journal/a-stalling-gate.md.
 const awayTicksPerRelapse, mostAwayTicks = 100, 300
 
 // relapses remembers the spells in which a router's queue has had requests refused.
