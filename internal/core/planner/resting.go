@@ -40,8 +40,8 @@ type resting struct {
 	marked    bool
 	steppedS  float64
 	restState *rest.Status
-	// closingKW is what the machines that are closing would save. It is part of forecast.Site's StoppingKW.
-	closingKW, stoppingKW float64
+	// stoppingKW is forecast.Site's.
+	stoppingKW float64
 }
 
 // machineRest is one machine's.
@@ -169,7 +169,8 @@ func (p *Planner) stepRests(nowS, elapsedS float64) {
 	informed := e.Learned && e.Obeyed && e.UnheardS == 0 && e.WatchedS >= watchedS
 	if mode.Rests() {
 		kw, commandsKW := p.allocator.RestLackKW()
-		site.LackKW, site.CommandsLackKW = kw/p.restGain()+p.closingKW, commandsKW/p.restGain()+p.closingKW
+		closingKW := p.closingKW(site.Machines) // the forecast counts on them, but the steward chooses them anew
+		site.LackKW, site.CommandsLackKW = kw/p.restGain()+closingKW, commandsKW/p.restGain()+closingKW
 	}
 	if !informed && !math.IsInf(site.LackKW, -1) || site.LackKW > 0 && p.shedding(nowS) {
 		site.LackKW = 0
@@ -187,6 +188,14 @@ func (p *Planner) stepRests(nowS, elapsedS float64) {
 	}
 	p.steward.Step(site)
 	p.describeRests(&site)
+}
+
+// closingKW is what the machines that are closing would save.
+func (p *Planner) closingKW(machines []*rest.Machine) (kw float64) {
+	for _, m := range machines {
+		kw += boolShare(p.steward.State(m.Name, m.Up) == rest.Closing) * m.SavesKW
+	}
+	return kw
 }
 
 // restFeeds counts a feed's ceiling from a wake's time before it starts, since a machine that boots cannot be stopped.
@@ -320,13 +329,9 @@ func (p *Planner) describeRests(site *rest.Site) {
 		}
 	}
 	var offKW, unshownKW, couldKW, accelerators float64
-	p.closingKW = 0
 	for _, m := range site.Machines {
 		switch state := p.steward.State(m.Name, m.Up); state {
-		case rest.Closing:
-			p.closingKW += m.SavesKW
-			fallthrough
-		case rest.Awake:
+		case rest.Awake, rest.Closing:
 			count(awake, m)
 		case rest.Waking:
 			count(waking, m)
@@ -338,7 +343,7 @@ func (p *Planner) describeRests(site *rest.Site) {
 		default:
 		}
 	}
-	p.stoppingKW = p.closingKW + numeric.Clamp(offKW-status.SavedKW, 0, unshownKW)
+	p.stoppingKW = p.closingKW(site.Machines) + numeric.Clamp(offKW-status.SavedKW, 0, unshownKW)
 	for _, m := range p.steward.Could() {
 		count(spare, m)
 		couldKW += m.SavesKW

@@ -77,27 +77,33 @@ func TestWithEveryControllerDownMachinesWakeAtTheCommandsEndAndServe(t *testing.
 type statusWatcher struct {
 	*planner.Planner
 	untilS float64
-	last   *planner.Status
+	all    *[]planner.Status
 }
 
 func (w statusWatcher) Step(nowS float64, order *plan.Order) planner.Decision {
 	made := w.Planner.Step(nowS, order)
 	if nowS < w.untilS {
-		*w.last = made.Status
+		*w.all = append(*w.all, made.Status)
 	}
 	return made
 }
 
 // statusAt plays a scenario with no events, and returns its status at a time.
-func statusAt(t *testing.T, s scenario.Scenario, atS float64) (last planner.Status) {
+func statusAt(t *testing.T, s scenario.Scenario, atS float64) planner.Status {
+	t.Helper()
+	all := statusesUntil(t, s, atS)
+	return all[len(all)-1]
+}
+
+func statusesUntil(t *testing.T, s scenario.Scenario, atS float64) (all []planner.Status) {
 	t.Helper()
 	s.DurationS, s.Events = atS, nil
 	watch := func(settings planner.Settings) virtual.Planner {
-		return statusWatcher{planner.New(settings), atS, &last}
+		return statusWatcher{planner.New(settings), atS, &all}
 	}
 	_, err := virtual.Run(t.Context(), &s, virtual.Options{Policy: virtual.Policy{NewPlanner: watch}})
 	require.NoError(t, err)
-	return last
+	return all
 }
 
 func TestASiteThatNeverRestsSaysWhichMachinesCouldAndOffersNone(t *testing.T) {
@@ -116,6 +122,18 @@ func TestASiteWithAsManyRequestsAsLarkspurRestsToo(t *testing.T) {
 	s.Fleet.Routers, s.Traffic.Rate = 4, 1000
 	s.Traffic.PromptTokens.Mean, s.Traffic.OutputTokens.Mean = 20, 4
 	assert.NotEmpty(t, statusAt(t, *s, 80).Rest.CouldRest)
+}
+
+func TestNoMoreMachinesCloseWhileTheFirstAreRecorded(t *testing.T) {
+	t.Parallel()
+	s := load(t, "limits/rest", 0.05)
+	s.Fleet.Routers, s.Traffic.Rate, s.LimitKW = 4, 10, 160
+	var out []int
+	for _, status := range statusesUntil(t, *s, 100) {
+		out = append(out, len(status.Rest.Machines))
+	}
+	require.Positive(t, out[len(out)-1])
+	assert.LessOrEqual(t, slices.Max(out), out[len(out)-1]+2)
 }
 
 func TestAnAutoscalerIsNotToldToRemoveWhatRests(t *testing.T) {
