@@ -64,4 +64,12 @@ func TestWhenTrafficFallsUnderACeilingStatusGivesTheWholeCut(t *testing.T) {
 	assert.InEpsilon(t, cutKW, s.last.Status.DeliverableKW, 0.1)
 	assert.InEpsilon(t, cutKW, s.last.Status.ForecastCutKW, 0.1)
 	assert.LessOrEqual(t, s.last.Status.DeliverableKW, s.last.Status.DeliveredKW)
+
+	// After a rise, rates rest on only the last few seconds, as a large site's always do.
+	s.run(300)
+	s.perTick = 3
+	for range 10 {
+		s.run(1)
+		assert.Greater(t, s.last.Status.DeliverableKW, 20.0)
+	}
 }

@@ -33,7 +33,8 @@ func (p *Planner) prospectOf(order *plan.Order, cut *metering.Cut, aheadS, targe
 	noiseKW := p.allocator.NoiseKW()
 	ahead := prospect{deepest: p.cutAhead(order, aheadS), steered: forecast.Around(order.BaselineKW-targetKW, secondsNoise*noiseKW)}
 	// Nothing steers a site back up to its aim if its traffic has fallen. A leader that has yet to learn the traffic would take it all to have.
-	if fallenKW := min(order.BaselineKW-p.allocator.UncutKW(), cut.ProvenKW); fallenKW > ahead.steered.Mean && p.latest.WatchedS >= forecast.DeadlineS {
+	fallenKW := min(order.BaselineKW-p.allocator.UncutKW(), cut.ProvenKW)
+	if fallenKW > ahead.steered.Mean && p.latest.Learned && p.latest.WatchedS >= watchedS {
 		ahead.steered = forecast.Around(fallenKW, noiseKW)
 	}
 	if p.contact.cutOff && p.latest.NowS-order.DeadlineFromS() >= forecast.HeldFromS { // the meter is newer than the reports that a forecast starts from
