@@ -11,6 +11,8 @@ func (r *Request) Trail() *trail.Trail { return &r.trail }
 // markTrail tells the trail what a step has left the request doing.
 func (r *Request) markTrail() {
 	j, searched := &r.job, r.search.Cost()
+	held := r.phase != ended && r.record.Confirming()
+	r.trail.Hold(j.NowS, held)
 	switch a := j.Awaited.(type) {
 	case *action.Respond:
 		r.trail.End(j.NowS, searched)
@@ -25,7 +27,7 @@ func (r *Request) markTrail() {
 		r.trail.Read(j.NowS, at, a.Commit, j.Progress.Tokens, searched)
 	case *action.ResumeRelay: // the run's leg goes on through its hold
 	default:
-		if !r.record.Confirming() {
+		if !held {
 			r.trail.Wait(j.NowS, r.phase.kind(), searched)
 		}
 	}

@@ -49,7 +49,7 @@ func (c *call) row(err *chat.Error) requestlog.Row {
 		PromptBytes: c.request.PromptBytes, EnginePromptTokens: c.enginePromptTokens,
 		Choices: c.Choices, Prompts: c.Prompts, NeverDowngrade: c.NeverDowngrade, MayRunIn: string(c.MayRunIn), RanAt: c.ranAt,
 		MayWaitS: c.MayWaitS, QueuedS: status.QueuedS,
-		Late: status.Late, Instance: way.Served.String(), EarlierS: c.WaitedS + c.UnreadS, KeysS: way.SpentS(trail.Keys),
+		Late: status.Late, Instance: way.Served.String(), EarlierS: c.WaitedS + c.UnreadS, KeysS: way.SpentS(trail.Keys) + way.HeldS,
 		SearchS: way.SpentS(trail.Search) + way.SpentS(trail.Join), MovingS: way.SpentS(trail.Move), ClientWaitS: way.ClientWaitS,
 		LongestGapS: way.LongestGapS, TraceID: c.spans.TraceID(),
 		EngineSlowdown: way.Usage.Slowdown, EngineRequests: int(way.Usage.Running), EnergyJ: way.Usage.Joules,

@@ -139,6 +139,21 @@ func TestTheLogSaysThatAnAnswerWasLateWithNoTracer(t *testing.T) {
 	})
 }
 
+func TestTheLogHasTheTimeForWhichTheKeyTableHeldAnAnswersEnd(t *testing.T) {
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		s := newSite(t, layout{machines: 1, clockScale: 1})
+		script, _, release := gap(5)
+		s.setScript(script)
+		r := s.send(ask{key: "one"}).readTo(4)
+		time.AfterFunc(400*time.Millisecond, s.loseQuorum())
+		release()
+		r.requireWhole(t, answerTokens)
+		row := <-s.routers[0].rows
+		assert.InDelta(t, 0.4, row.KeysS, 0.1)
+		assert.Empty(t, row.Moves)
+	})
+}
+
 func TestAPeersSpansJoinTheTrace(t *testing.T) {
 	sockettest.OnFakeTime(t, func(t *testing.T) {
 		tracer, spans := newTracer(t, tracetest.NewNoopExporter())

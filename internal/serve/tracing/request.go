@@ -139,6 +139,7 @@ func (r *Request) End(row *requestlog.Row) {
 	a.text("ebbgate.reason", row.Reason)
 	a.count("ebbgate.moves", len(row.Moves))
 	a.figure("ebbgate.earlier_s", row.EarlierS)
+	a.figure("ebbgate.keys_s", row.KeysS)
 	a.figure("ebbgate.client_wait_s", row.ClientWaitS)
 	a.figure("ebbgate.longest_gap_s", row.LongestGapS)
 	a.figure("ebbgate.energy_j", float64(row.EnergyJ))

@@ -79,6 +79,8 @@ type Trail struct {
 	// Usage sums that of all its runs. LongestGapS is the longest time between two pieces, and ClientWaitS the time for which its client took none.
 	Usage                    wire.Usage
 	LongestGapS, ClientWaitS float64
+	// HeldS is the part of its runs' legs in which a piece waited for the key table.
+	HeldS float64
 	// Served is where its last run was. Placing is what it asked of gates up to its first commit.
 	Served  Place
 	Placing acquire.Cost
@@ -91,6 +93,8 @@ type Trail struct {
 	searched acquire.Cost
 	tokens   int
 	pieceS   float64
+	// heldFromS is set while a piece waits.
+	heldFromS float64
 	// placed is set from the first commit, and reading while the present leg has a run.
 	placed, reading, ended bool
 	// first begins legs, so that a plain request allocates nothing.
@@ -164,6 +168,16 @@ func (t *Trail) Read(nowS float64, at Place, commits bool, tokens int, searched 
 		t.last().Place = at
 	} else {
 		t.begin(nowS, Leg{Kind: Run, Place: at, Woke: commits && searched.Woke})
+	}
+}
+
+// Hold says whether a piece now waits for the key table.
+func (t *Trail) Hold(nowS float64, held bool) {
+	if t.heldFromS > 0 {
+		t.HeldS += nowS - t.heldFromS
+	}
+	if t.heldFromS = 0; held {
+		t.heldFromS = nowS
 	}
 }
 
