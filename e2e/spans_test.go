@@ -57,5 +57,5 @@ func TestARouterSendsSpansOfTheRequestsThatItLogs(t *testing.T) {
 	}, patience, poll)
 	metrics, err := router.Get(t.Context(), "/metrics")
 	require.NoError(t, err)
-	assert.Regexp(t, `(?m)^ebbgate_energy_joules_total\{key="client",pool="large"\} [1-9]`, string(metrics))
+	assert.Regexp(t, `(?m)^ebbgate_energy_joules_total\{key="client",pool="large"\} [1-9]`, metrics)
 }

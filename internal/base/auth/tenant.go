@@ -31,9 +31,15 @@ func (k *Key) IsTenant() bool { return k.tenantAlias != "" }
 
 // Entry returns the name and Alias of the key's entry in the credentials file, and the rest of a tenant's Name.
 func (k *Key) Entry() (name, alias, rest string) {
-	name, _, _ = strings.Cut(k.Name, tenantSeparator)
+	name = EntryName(k.Name)
 	alias, _, _ = strings.Cut(k.Alias(), tenantSeparator)
 	return name, alias, k.Name[len(name):]
+}
+
+// EntryName is the name in the credentials file for a Key's Name, which is its gateway's for a tenant.
+func EntryName(name string) string {
+	entry, _, _ := strings.Cut(name, tenantSeparator)
+	return entry
 }
 
 // caller returns the key that a request counts under. That is k or, if k is a gateway's, the tenant that the header

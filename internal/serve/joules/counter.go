@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/ebbgate/ebbgate/internal/base/auth"
 	"github.com/ebbgate/ebbgate/internal/base/clock"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 )
@@ -56,12 +57,12 @@ func NewCounter(siteClock clock.Clock, mostSeries int, metrics prometheus.Regist
 	return c
 }
 
-// Add ignores a figure below 0.
+// Add ignores a figure below 0. A tenant's energy goes under its gateway's key, so that no request can add a series.
 func (c *Counter) Add(pool fleet.Pool, key string, joules float64) {
 	if !(joules >= 0) {
 		return
 	}
-	at, nowS := labels{pool, strings.ToValidUTF8(key, "")}, c.clock.NowS()
+	at, nowS := labels{pool, strings.ToValidUTF8(auth.EntryName(key), "")}, c.clock.NowS()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if _, known := c.series[at]; !known && !at.own() && len(c.series) >= c.mostSeries {

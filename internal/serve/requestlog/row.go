@@ -79,7 +79,7 @@ type Row struct {
 	Moves    []Move
 	// EarlierS passed before its arrival, and counts toward its targets. The others are parts of DurationS.
 	EarlierS, KeysS, SearchS, MovingS, ClientWaitS, LongestGapS float64
-	// These are the most that the gates of its runs have reported, and the sum of those runs' energy above idle.
+	// The first two are the most that its last run's gate has reported. EnergyJ sums all its runs' energy above idle.
 	EngineSlowdown float32
 	EngineRequests int
 	EnergyJ        float32
@@ -91,13 +91,19 @@ type Row struct {
 type Move struct {
 	AfterS          float64
 	Cause, Instance string
+	// EngineSlowdown is 0 if its gate never said.
+	EngineSlowdown float32
 }
 
-// MovesText gives each move as in "2.104 engine_slow gate-3/large-0", with semicolons between.
+// MovesText gives each move as in "2.104 engine_slow gate-3/large/0 x2.49", with semicolons between.
 func (r *Row) MovesText() string {
 	var moves []string
 	for _, move := range r.Moves {
-		moves = append(moves, seconds(move.AfterS)+" "+move.Cause+" "+move.Instance)
+		text := seconds(move.AfterS) + " " + move.Cause + " " + move.Instance
+		if move.EngineSlowdown > 0 {
+			text += " x" + hundredths(move.EngineSlowdown)
+		}
+		moves = append(moves, text)
 	}
 	return strings.Join(moves, "; ")
 }

@@ -31,7 +31,7 @@ func TestALogThatIsMovedStartsAgainWithAHeader(t *testing.T) {
 	require.NoError(t, err)
 	w.Add(Row{
 		Time: time.Unix(60, 0), AtS: 60, RequestID: "a", KeyName: "shop", Class: "large", CommandID: "=1+1,2", OutputTokens: 3, Outcome: Completed,
-		Late: true, Instance: "=c/0", Moves: []Move{{1, "engine_slow", "a/0"}, {2, "evicted", "b/0"}}, SearchS: 0.0001, MovingS: 0.25,
+		Late: true, Instance: "=c/0", Moves: []Move{{1, "engine_slow", "a/0", 2.5}, {2, "evicted", "b/0", 0}}, SearchS: 0.0001, MovingS: 0.25,
 	})
 	flush(t, w)
 	require.NoError(t, os.Rename(path, path+".1"))
@@ -42,7 +42,7 @@ func TestALogThatIsMovedStartsAgainWithAHeader(t *testing.T) {
 	assert.Equal(t, []string{
 		strings.Join(Header, ","),
 		`1,1970-01-01T00:01:00.000Z,60.000,a,shop,large,,,0,3,,,,"'=1+1,2",,0.000,completed,,0,,0,,0,,,1,1,0,,,,` +
-			`,1,'=c/0,1.000 engine_slow a/0; 2.000 evicted b/0,,,,0.250,,,,,,`,
+			`,1,'=c/0,1.000 engine_slow a/0 x2.50; 2.000 evicted b/0,,,,0.250,,,,,,`,
 	}, old)
 	assert.Len(t, current, 2)
 	assert.Equal(t, old[0], current[0])

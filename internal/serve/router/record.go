@@ -3,6 +3,7 @@ package router
 import (
 	"cmp"
 	"encoding/binary"
+	"math"
 	"net/http"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt/trail"
@@ -52,11 +53,13 @@ func (c *call) row(err *chat.Error) requestlog.Row {
 		Late: status.Late, Instance: way.Served.String(), EarlierS: c.WaitedS + c.UnreadS, KeysS: way.SpentS(trail.Keys) + way.HeldS,
 		SearchS: way.SpentS(trail.Search) + way.SpentS(trail.Join), MovingS: way.SpentS(trail.Move), ClientWaitS: way.ClientWaitS,
 		LongestGapS: way.LongestGapS, TraceID: c.spans.TraceID(),
-		EngineSlowdown: way.Usage.Slowdown, EngineRequests: int(way.Usage.Running), EnergyJ: way.Usage.Joules,
+		EngineSlowdown: way.Last.Slowdown, EngineRequests: int(way.Last.Running), EnergyJ: way.Usage.Joules,
 	}
 	for _, leg := range way.Legs() {
 		if leg.Kind == trail.Move {
-			row.Moves = append(row.Moves, requestlog.Move{AfterS: leg.FromS - status.ArrivedS, Cause: string(leg.Cause), Instance: leg.Place.String()})
+			row.Moves = append(row.Moves, requestlog.Move{
+				AfterS: leg.FromS - status.ArrivedS, Cause: string(leg.Cause), Instance: leg.Place.String(), EngineSlowdown: leg.Usage.Slowdown,
+			})
 		}
 	}
 	if c.request.Tools && c.request.Stream {
@@ -78,7 +81,7 @@ func (c *call) record(err *chat.Error) {
 	c.spans.End(&row)
 	if (row.Late || len(row.Moves) > 0 || row.EngineSlowdown >= slowEngine) && rt.troubleLines.Allow() {
 		rt.Log.Info("a slow or moved answer", "request_id", c.id, "late", row.Late, "instance", row.Instance, "moves", row.MovesText(),
-			"engine_slowdown", row.EngineSlowdown)
+			"engine_slowdown", math.Round(100*float64(row.EngineSlowdown))/100)
 	}
 	if row.Outcome == requestlog.Failed {
 		// err's message may be an engine's, and quote the prompt.

@@ -18,7 +18,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/auth"
 	"github.com/ebbgate/ebbgate/internal/base/clock"
 	"github.com/ebbgate/ebbgate/internal/base/socket/sockettest"
-	"github.com/ebbgate/ebbgate/internal/serve/requestlog"
 	"github.com/ebbgate/ebbgate/internal/serve/tracing"
 )
 
@@ -111,7 +110,8 @@ func TestSpansAndTheLogExplainAMovedAnswer(t *testing.T) {
 		assert.Equal(t, attributeOf(second, "ebbgate.instance"), row.Instance)
 		assert.NotContains(t, row.Instance, lost.name)
 		require.Len(t, row.Moves, 1)
-		assert.Equal(t, requestlog.Move{AfterS: row.Moves[0].AfterS, Cause: "link_broken", Instance: lost.name + "/large"}, row.Moves[0])
+		assert.Equal(t, "link_broken "+lost.name+"/large", row.Moves[0].Cause+" "+row.Moves[0].Instance)
+		assert.Positive(t, row.Moves[0].EngineSlowdown)
 		assert.InDelta(t, move.EndTime.Sub(move.StartTime).Seconds(), row.MovingS, 1e-6)
 		assert.False(t, row.Late)
 		for _, secret := range []string{"private", s.secrets[0], r.tokens()[0], "user=ann"} {

@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// mostEnergySeries bounds the pairs of a pool and an API key, since a gateway can name any number of tenants.
+	// mostEnergySeries bounds the pairs of a pool and an API key, since a site may have any number of keys.
 	mostEnergySeries = 1000
 	// countEveryS keeps the counter's lock off the path of most pieces.
 	countEveryS = 1.0

@@ -71,7 +71,8 @@ type Leg struct {
 	// FirstS is when the leg's first piece came, or 0.
 	FirstS float64
 	Tokens int
-	Usage  wire.Usage
+	// Usage is what its run's gate has said. A Move has the Slowdown of the run that it left.
+	Usage wire.Usage
 }
 
 // Trail lists a request's legs. The zero value has none. It must not be copied once it has one.
@@ -81,8 +82,9 @@ type Trail struct {
 	LongestGapS, ClientWaitS float64
 	// HeldS is the part of its runs' legs in which a piece waited for the key table.
 	HeldS float64
-	// Served is where its last run was. Placing is what it asked of gates up to its first commit.
+	// Served is where its last run was, and Last what that run's gate has said. Placing is what it asked of gates up to its first commit.
 	Served  Place
+	Last    wire.Usage
 	Placing acquire.Cost
 
 	legs []Leg
@@ -126,6 +128,7 @@ func (t *Trail) Note(nowS float64, e event.Event) {
 	case event.Metered:
 		leg.Usage.Add(e.Usage)
 		t.Usage.Add(e.Usage)
+		t.Last = leg.Usage
 	case event.ClientWaited:
 		t.ClientWaitS += e.ForS
 	case event.Replied:
@@ -163,7 +166,7 @@ func (t *Trail) Ask(nowS float64, site string) {
 // Read says that the request has begun to read a run, from so many tokens. commits is set if it has started that run at this site.
 func (t *Trail) Read(nowS float64, at Place, commits bool, tokens int, searched acquire.Cost) {
 	t.count(searched)
-	t.Served, t.placed, t.reading, t.tokens = at, t.placed || commits, true, tokens
+	t.Served, t.Last, t.placed, t.reading, t.tokens = at, wire.Usage{}, t.placed || commits, true, tokens
 	if at.Site != "" {
 		t.last().Place = at
 	} else {
@@ -201,7 +204,7 @@ func (t *Trail) leaveRun(nowS float64) {
 	}
 	if leg := t.last(); t.reading || leg.Kind == Peer && leg.Cause != "" {
 		leg.Cause, t.reading = cmp.Or(leg.Cause, CauseSuperseded), false
-		t.begin(nowS, Leg{Kind: Move, Place: leg.Place, Cause: leg.Cause})
+		t.begin(nowS, Leg{Kind: Move, Place: leg.Place, Cause: leg.Cause, Usage: wire.Usage{Slowdown: leg.Usage.Slowdown}})
 	}
 }
 
