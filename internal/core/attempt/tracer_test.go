@@ -87,6 +87,8 @@ func (t *tracer) value(v reflect.Value) {
 	switch v.Kind() {
 	case reflect.Struct:
 		t.fields(v)
+	case reflect.Interface: // it may hold a pointer, whose address differs in each run
+		t.text = fmt.Appendf(t.text, "(%T)", v.Interface())
 	case reflect.Slice:
 		t.text = append(t.text, '[')
 		for at := range v.Len() {
