@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -97,6 +98,13 @@ func TestCommandSurvivesTheDeathOfEveryProcess(t *testing.T) {
 		_, status := call(t, http.MethodGet, again.Controllers[0].URL+"/v1/status", cluster.OperatorToken, "")
 		return gjson.Get(status, "command_id").String() == "evening"
 	}, patience, poll)
+
+	// Controllers that have saved their memory of the cut send no plan, and so are not ready, until a gate reports.
+	time.Sleep(6 * time.Second)
+	require.NoError(t, second.Process.Kill())
+	_ = second.Wait()
+	requireAllGone(t, again)
+	second, again = up(t, dir)
 
 	require.NoError(t, second.Process.Signal(syscall.SIGTERM))
 	require.NoError(t, second.Wait())

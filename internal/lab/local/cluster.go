@@ -111,6 +111,8 @@ type Cluster struct {
 	proxyCtx    context.Context
 	stopProxies context.CancelFunc
 	proxies     sync.WaitGroup
+	// returning is set if its directory has held a cluster before.
+	returning bool
 }
 
 // Machine is a gate and the simulator of its engines.
@@ -182,7 +184,8 @@ func (c *Cluster) prepare() (err error) {
 	if err != nil {
 		return err
 	}
-	if c.options.Enrol && !saved.Enrol && saved.ClockScale > 0 {
+	c.returning = saved.ClockScale > 0
+	if c.options.Enrol && !saved.Enrol && c.returning {
 		return fmt.Errorf("the gates of %s have certificate files, whose names no token may take: enrol in a new directory", c.Dir)
 	}
 	saved.Enrol = saved.Enrol || c.options.Enrol
@@ -206,7 +209,11 @@ func (c *Cluster) launch(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	// In this order each tier finds what it needs, and routers start with a full roster.
-	for _, tier := range [][]*Process{slices.Concat(c.Controllers, c.Sims(), c.facility()), c.Gates(), c.Routers} {
+	tiers := [][]*Process{slices.Concat(c.Controllers, c.Sims(), c.facility()), c.Gates(), c.Routers}
+	if c.returning { // Controllers that come back in a cut are not ready until a gate reports.
+		tiers[0], tiers[1] = slices.Concat(c.Sims(), c.facility()), slices.Concat(c.Controllers, c.Gates())
+	}
+	for _, tier := range tiers {
 		if err := startAll(ctx, tier); err != nil {
 			return err
 		}
