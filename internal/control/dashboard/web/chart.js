@@ -119,11 +119,14 @@ export class Chart {
    */
   #spanPaths(spanS) {
     /** @type {(pick: (span: Span) => number | undefined) => Line[]} */
-    const steps = (pick) =>
-      runs(
-        this.#spans.flatMap((one) => [one.at_s, Math.min(one.at_s + spanS, 0)].map((atS) => /** @type {Sample} */ ([atS, pick(one)]))),
-        spanS + gapS,
-      );
+    const steps = (pick) => {
+      const samples = this.#spans.flatMap((one, i) => {
+        const endS = Math.min(one.at_s + spanS, 0);
+        const stopped = (this.#spans[i + 1]?.at_s ?? endS) - endS > gapS;
+        return /** @type {Sample[]} */ ([[one.at_s, pick(one)], [endS, pick(one)], ...(stopped ? [[endS, undefined]] : [])]);
+      });
+      return runs(samples, Number.POSITIVE_INFINITY);
+    };
     /** @type {(field: "power" | "offer", bound: keyof Extent) => Line[]} */
     const of = (field, bound) => steps((one) => one[field][bound]);
     /** @param {"power" | "offer"} field */
