@@ -15,7 +15,7 @@ Add `/h2` for HTTP/2. Long prompts are `--tokens 4 --run agent+whole/ebbgate`, w
 Past its capacity 0.7.0 answered almost nobody, and stayed so for seconds after the load fell. A refusal came after the body was parsed. The mean lag took a second to rise.
 Each waiting request made a client of HTTP/1.1 dial, and all handshakes ran at once. The router's own lag also passed for a queue in its network.
 
-The goal is 75 and 55% of what 0.7.0 carries, at 1.5 and 2 times the router's own capacity, and to be whole within 2 s of the load falling. **Long prompts meet it. Short ones miss it in most steps.**
+The goal is 75 and 55% of what 0.7.0 carries, at 1.5 and 2 times the router's own capacity, and to be whole within 2 s of the load falling. **Long prompts meet it. Short ones miss it in most steps here,** and [meet it in five sweeps of six on an idle host](#on-an-idle-host).
 
 | On time a second | 0.7.0 carries; the router now | Offered | 0.7.0 | Now | Of what 0.7.0 carries |
 |---|---|---|---|---|---|
@@ -34,6 +34,24 @@ At most 8 short requests a second were late, and 20 long ones, but for 67 in one
 
 nginx and HAProxy refuse nobody, and on these three cores the load could not fill theirs. In one run each they answered all of a cold start. At 10,000 and 12,000 short requests on HTTP/1.1, nginx answered 9,060 and 10,122, and HAProxy 4,251 and 88.
 On HTTP/2 both fell to 2,200 or less, and with 400 KB to between 226 and 558, with 0.5 to 0.9 of their core in use. Those falls are the load's and the engines', which a refusal spares.
+
+## On an idle host
+
+The router had one core of an idle 32-core EPYC, and 16 gates and the load had 28 others. Each release made three sweeps in turn, from 2,000 to 14,000 a second and then 1,000, with `--machines 16 --most-conns 2000`.
+The router carries about 4,000 here. 0.7.0 carried 3,720 in one sweep, and had collapsed by 4,000 in the other five, so the shares are of its best.
+
+| Short, on time a second | Offered 4,000 | 6,000 | 8,000 | 12,000 | 1,000, from 2 s after the fall |
+|---|---|---|---|---|---|
+| 0.7.0, HTTP/1.1 | 3,720; 1,154; 862 | 792; 1,763; 0 | 0; 44; 0 | 0 | 149–231 |
+| Now | 3,957; 3,515; 2,902 | 3,698; 2,847; 2,417 | 2,996; 2,515; 1,313 | 707–1,253 | All |
+| Of what 0.7.0 carries | | 99; 77; **65%** | 81; 68; **35%** | | |
+| 0.7.0, HTTP/2 | 1,007; 794; 1,109 | 225; 0; 65 | 0 | 0 | 100–137 |
+| Now | 3,710; 3,930; 3,663 | 3,191; 3,999; 2,872 | 2,692; 2,866; 2,878 | 710–1,421 | All |
+| Of what 0.7.0 carries | | 86; 108; 77% | 72; 77; 77% | | |
+
+No request failed, and none was late below 12,000. The sweep that missed was slower from its first step, so it was offered nearer two and three times its capacity. That host had neither nginx nor HAProxy.
+Nothing was changed for these figures: the earlier ones were mostly the busy host's. A refusal costs about 65 µs here and an answer 250, so the router is at the roofline below, and only a cheaper refusal would gain more.
+A turn of 400 KB took 4.0 to 4.2 ms of CPU in the same runs, against 0.7.0's 5.0 to 5.7.
 
 ## The roofline
 
@@ -115,4 +133,4 @@ A fixed budget of CPU was not built. It cannot see a core that others take, as [
   With no limit on connections, a cold start at 10,000 a second filled the load's own cores. The router then answered almost nobody for 6 s, and 91 requests a second failed in one step, probably as the lobby closed connections that still waited.
 - **Some requests are still parsed before they are refused:** those with a caller's own idempotency key, and those that may wait. Priorities do not order those refusals.
 - Refusals by the headers have no class or lengths in the request log.
-- The tables need repeating on an idle host, with more cores for the load.
+- Long prompts, nginx and HAProxy need repeating on an idle host.

@@ -1,6 +1,6 @@
 # Finding room on separate machines
 
-All figures are from simulated accelerators. The machines were virtual, with a tunnel for a network. They lost 13 to 19% of their time to their hosts in the large runs, and their speeds differ by up to a factor of two.
+All figures are from simulated accelerators. The machines were virtual, with a tunnel for a network. They lost 9 to 23% of their time to their hosts in the large runs, and their speeds differ by up to a factor of two.
 
 ## The questions
 
@@ -13,7 +13,9 @@ One machine cannot answer these. A unit at full size takes over 200 cores, and i
 5. Do a called site and two receivers work across real delay, and through a receiver's loss of power? That needs separate machines, but not many.
 6. Does Larkspur hold 90% of its offer through the same three faults? Its 5,000 instances have not run since 0.7.0.
 7. With no cut at 15,800 requests a second, what does a search cost, and is only what does not fit refused?
-8. Why do a few answers run twice? Routers now log each failed run with its gate and cause, since the earlier records could not tell.
+8. Why do a few answers run twice? The earlier records could not tell, so these builds also logged each failed run's gate and cause. [They were stalls.](a-stalling-gate.md)
+9. Do 12,000 real gates join, serve a unit's traffic, and hold a cut through a change of leader? Their processes alone need about 300 cores.
+10. With the mends for stalls, and an offer that allows for loose packing, do the unit's second runs end, and do its searches meet their goals?
 
 A rehearsal at a twentieth of the size comes first, so that the large run is not spent on a fault of the drill.
 
@@ -29,6 +31,55 @@ A rehearsal at a twentieth of the size comes first, so that the large run is not
 | [Three sites](#a-called-site-and-two-receivers) | 91ca220f | 21, 126 | Invalid: the called site's routers shared a starved host, and its load host ran out of files |
 | Three sites | d22f38b5 | 28, 158 | The cut held through the loss of power. 2,244 refused, and 8 ran twice |
 | A unit | 70063be5 | 84, 524 | Firm and honest. 97 refused, 17 late with no stall seen, and 2 ran twice |
+| [Larkspur](#larkspur) | 6984aa39 | 84, 524 | Firm, steady and honest. 104 refused, and 1,183 late, all beside a stall. Too many stalls to judge lateness |
+| A unit | 6984aa39 | The same | Firm and honest. 293 refused, 4,421 late, and 5 ran twice. Too many stalls to judge lateness |
+| Larkspur | 4ad3ac0c, with 4915f6a2 and b695ebe3 | The same | Firm, steady and honest. 5 refused, and 163 late, all beside a stall. Too many stalls to judge lateness |
+| [A unit at 15,700 requests a second](#a-unit-near-saturation) | The same | 104, 668 | Invalid: the load's hosts stalled, and sent 1.2% late. Searches met their goals. 5,389 refused, and 92 ran twice |
+
+## Larkspur
+
+Its 5,000 instances on 1,000 gates, with 40 routers and 2,500 requests a second. It is called at 90 s for 90% of its offer, and loses its leader at 135 s, its busiest router at 150 and a rack at 165.
+The second run had [the mends for false loss and for routers that come and go](a-stalling-gate.md).
+
+| | First run | Second run | The second, in virtual time | Goal |
+|---|---|---|---|---|
+| Offer; command, kW | 1,553; 1,398 | 1,574; 1,417 | 1,603; 1,443 | Within 5% |
+| Power down by 90%, s | 6.8 | 6.8 | 7.2 | 10 |
+| Cut from 30 s: mean, least | 1,419, 1,404 | 1,435, 1,418 | 1,462, 1,448 | |
+| Firm, steady and honest | Yes | Yes | Yes | Yes |
+| Round trips: before, in the cut | 1.37, 1.15 | 1.02, 1.04 | 1.00, 1.03 | 1.3 |
+| Gates asked | 1.45, 1.32 | 1.08, 1.15 | 1.06, 1.18 | 2.5 |
+| Lost; ran twice | 0; 0 | 0; 0 | 0; 0 | 0 |
+| Refused | **104** | **5** | 0 | 0 |
+| Late with no stall seen; with one | 0; 1,183 | 0; 163 | 0 | 0 |
+| Punctual requests that met a stall | **32%** | **17%** | | At most 15% |
+| Longest gap on a failed node, s | 2.78 | 2.82 | 2.76 | 3 |
+| Plan at the last gate, ms: from the command; from the leader's death | 290; 650 | 400; 422 | | |
+
+So the cut is as virtual time has it. Most late requests lost half a second between a stalled load host and their router.
+
+## A unit near saturation
+
+The unit's traffic at 2.6 times its rate, with even shares for routers and no cut. It rises for 40 s, and then stays at 15,700 requests a second for 70. The twelve hosts that had stalled most were left out, and 32 were added.
+
+| At the full rate | 0.7.0 | Now | Goal |
+|---|---|---|---|
+| Round trips | 4.3 | **1.29** | 1.3 |
+| Gates asked | 4.3 | **1.82** | 2.5 |
+
+**"Only what does not fit is refused" is missed,** in a run that is invalid. Two of the new load hosts stalled for up to 1.3 s at a time, and so did a host of 25 gates.
+
+| Of 1.54 million requests | |
+|---|---|
+| Refused because their sender could not read its other answers | 2,036. The two load hosts had 62% of all refusals |
+| Refused for want of an instance | 1,994 |
+| Refused after a congested router had kept them too long | 1,359 |
+| Of all those, beside room | 3,315 |
+| Late with no stall seen; with one | 3,041; 22,200 |
+| Ran twice | 92, [all on stalled hosts](a-stalling-gate.md#why-answers-ran-twice) |
+| Waited needlessly, mostly at four routers | 1,196 |
+
+Routers took 31 cores and gates 49, where 0.7.0's took 40 and 62 on other machines. No host was over 53% busy.
 
 ## A unit
 
@@ -69,8 +120,11 @@ So a slow search no longer turns into power, and the second run's offer was 3.1%
 - **Steady, for one second.** The rack took the cut from 1,477 kW to about 1,360. Nothing was changed that would make that dip half of the first, so a firm cut through a rack is still partly luck.
 - **Searches in the cut.** A request met 1.16 declines, since the pools were packed far more tightly than the planner's aim of 0.5. A mean of 100.3% for 90% of the offer also suggests that the offer is still too high.
 - **Refusals.** Of the 97, 95 had been kept too long by routers that were turning requests away. They came in bursts of up to 17 in a second.
-- **Two answers ran twice,** each moving 29 s after it began. We did not trace them, nor why the leader planned afresh after a gap of 0.8 s, at 271 s.
+- **Two answers ran twice,** each moving 29 s after it began. They were probably [on a stalling host](a-stalling-gate.md). We did not trace why the leader planned afresh after a gap of 0.8 s, at 271 s.
 - **Of the 17 late requests,** five were unavoidable gaps. The worst of all ten such gaps was 0.71 s over its reading, where 0.5 is allowed.
+
+**A third run,** of nearly the same code on noisier machines, offered 1,569 kW and was asked for 1,412. It was firm and honest, but reached the whole cut only after 28 s, and the rack took it to 1,300.
+In the cut a request took 1.52 round trips, partly for [false loss](a-stalling-gate.md#a-stall-is-no-loss), and asked 3.02 gates. 281 of its 4,421 late requests met no stall, and 19% of punctual ones met one.
 
 ### Where the time goes
 
