@@ -14,7 +14,7 @@ const (
 	// gatesPerWholePlan is about how many gates get each plan whole, in turn. A router that restarts
 	// while every controller is down finds it on them, and a gate's bytes do not grow with the fleet.
 	gatesPerWholePlan = 50
-	// When the commands change, every gate gets a whole plan within urgentTurns plans, so that any can tell a router of a cut.
+	// When the commands change, every gate gets a whole plan within urgentTurns more plans, so that any can tell a router of a cut.
 	urgentTurns = 5
 	// wantS is how long a gate gets whole plans after it has asked for them on a router's behalf.
 	wantS = 1.0
@@ -109,7 +109,8 @@ func (p *peer) catchUpGate(frames []byte, view *View, given *sent) []byte {
 	}
 	if news && roster != nil {
 		turns := max(float64(len(roster.Members))/gatesPerWholePlan, 1)
-		if given.commands != view.whole.plan.Digest {
+		// The first plan of a command is the one that must be quick. At a campus, thousands of whole plans would hold it up.
+		if given.commands != view.whole.plan.Digest && given.plan != nil && given.plan.Plan.Digest == view.whole.plan.Digest {
 			turns = min(turns, urgentTurns)
 		}
 		given.turn += 1 / turns

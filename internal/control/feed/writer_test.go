@@ -102,6 +102,16 @@ func TestAGateGetsItsOwnSlotsInBytesThatDoNotGrowWithTheFleet(t *testing.T) {
 	assert.Less(t, float64(bytes[2000]), 1.2*float64(bytes[200]))
 }
 
+func TestACommandsFirstPlanBringsNoGatesTurnForward(t *testing.T) {
+	p := newSite(t).tap(pki.Gate, 2000)
+	p.publish()
+	p.given.turn = 0.9
+	p.plan.Digest++
+	first := p.publish()
+	assert.Equal(t, p.plan.Digest, p.node.View().Held.Plan.Digest)
+	assert.Less(t, first, p.publish(), "the second is whole")
+}
+
 func TestARouterGetsWhatHasChanged(t *testing.T) {
 	p := newSite(t).tap(pki.Router, 2000)
 	p.publish()
