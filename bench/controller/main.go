@@ -4,7 +4,7 @@
 //
 //	go run ./bench/controller --scale 10 --relays 8
 //
-// With --virtual it measures only the planner, by CPU time, on the reports of a virtual drill.
+// With --virtual it measures only the planner, on the reports of a virtual drill.
 //
 // On separate machines, write a site with --hosts and --dir, and copy that folder to each. Start the controllers
 // as it prints, and one copy of the fleet on each other machine, with --shard N --dir DIR --every 1s.
@@ -35,7 +35,7 @@ var (
 	scale        = pflag.Int("scale", 10, "copies of the fleet, its routers and its traffic; each is a process")
 	shard        = pflag.Int("shard", -1, "run that copy of the fleet against the site in --dir; the benchmark passes this to itself")
 	relays       = pflag.Int("relays", 8, "relay-only controllers, beside the three that vote")
-	cores        = pflag.Int("cores", 8, "GOMAXPROCS of each controller")
+	threads      = pflag.Int("cores", 8, "GOMAXPROCS of each controller")
 	measureFor   = pflag.Duration("for", time.Minute, "how long to measure; the cut is called half way")
 	inVirtual    = pflag.Bool("virtual", false, "time only the planner, on copies of a virtual drill's reports")
 	hosts        = pflag.StringSlice("hosts", nil, "only write a site into --dir, for three voters and any relays on these hosts")

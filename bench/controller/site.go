@@ -47,7 +47,7 @@ func startSite(ctx context.Context, dir string) (s *site, err error) {
 		return s, err
 	}
 	for _, c := range commands {
-		s.processes = append(s.processes, local.NewProcess(c.name, c.url, dir, *cores, binary, c.args...))
+		s.processes = append(s.processes, local.NewProcess(c.name, c.url, dir, *threads, binary, c.args...))
 	}
 	var urls []string
 	for _, controller := range s.config.Controllers {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/clock"
 	"github.com/ebbgate/ebbgate/internal/base/config"
+	"github.com/ebbgate/ebbgate/internal/base/cores"
 	"github.com/ebbgate/ebbgate/internal/base/node"
 	"github.com/ebbgate/ebbgate/internal/control/dashboard"
 	"github.com/ebbgate/ebbgate/internal/control/feed"
@@ -107,7 +108,11 @@ func newSite(n *node.Node, hub *feed.Hub, commands commands, settings planner.Se
 		settings:    settings,
 		planSeconds: newPlanSeconds(), absorbSeconds: newAbsorbSeconds(), savings: newSavings(),
 	}
-	s.loop = loop.New(func() loop.Planner { return planner.New(s.settings) })
+	s.loop = loop.New(func() loop.Planner {
+		settings := s.settings
+		settings.Parallel = cores.Share
+		return planner.New(settings)
+	})
 	s.peers = newPeers(n, s)
 	s.week = n.Config.Week()
 	s.loop.SetWeek(s.week)

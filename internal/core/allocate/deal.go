@@ -10,7 +10,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
-// This file deals out the power of the feeds. Every instance on a limited feed makes a claim, and the claims are pressed in order.
+// This file deals out the power of the feeds. Every instance on a feed that may bind makes a claim, and the claims are pressed in order.
 // Side groups come first, up to their fair part. The ranked instances get what the feed has left beside what the side groups really draw.
 
 const (
@@ -42,8 +42,10 @@ type budget struct {
 type claim struct {
 	slot plan.Slot
 	pool int
-	// The claims of ranked instances are pressed in order of place.
-	place, settledW, aheadW float64
+	// The claims of ranked instances are pressed in order of place, and then of order.
+	place            float64
+	order            int
+	settledW, aheadW float64
 	// pinned is set if it would be busy even if it were capped.
 	pinned bool
 	// side is nil for a ranked instance.
@@ -57,8 +59,10 @@ type sideClaim struct {
 	wanted *int
 }
 
+type powerOf func(*forecast.Pool, *forecast.Instance) float64
+
 // budget returns each feed's under some limits, and the claims on them in order. openW gives the power of a ranked instance that is uncapped.
-func (a *Allocator) budget(e *forecast.Estimate, limits []Limit, openW func(*forecast.Pool, *forecast.Instance) float64) ([]budget, []claim) {
+func (a *Allocator) budget(e *forecast.Estimate, limits []Limit, openW powerOf) ([]budget, []claim) {
 	budgets := make([]budget, len(e.Feeds))
 	for id, feed := range e.Feeds {
 		unsteeredW := 1000 * feed.UnsteeredKW
@@ -67,10 +71,11 @@ func (a *Allocator) budget(e *forecast.Estimate, limits []Limit, openW func(*for
 	for _, limit := range limits {
 		budgets[limit.Feed].limited = true
 	}
-	claims := append(sideClaims(e), a.rankedClaims(e, budgets, openW)...)
+	sumRanked(e, budgets, openW)
 	for _, limit := range limits {
 		budgets[limit.Feed].lower(&e.Feeds[limit.Feed], limit.KW(e.NowS), limit.release)
 	}
+	claims := append(sideClaims(e), a.rankedClaims(e, budgets, openW)...)
 	for id := range budgets {
 		b := &budgets[id]
 		b.settledW, b.aheadW = b.settledW+b.aimW, b.aheadW+b.aimW
@@ -148,17 +153,47 @@ func sideClaims(e *forecast.Estimate) (claims []claim) {
 	return claims
 }
 
-// rankedClaims lists those of the ranked instances on limited feeds, in order. It takes from each budget what its feed would draw
-// with all of them capped.
-func (a *Allocator) rankedClaims(e *forecast.Estimate, budgets []budget, openW func(*forecast.Pool, *forecast.Instance) float64) (claims []claim) {
+// rankedPower gives a ranked instance's power when it is idle, and what it adds while it is uncapped.
+func rankedPower(p *forecast.Pool, i *forecast.Instance, openW powerOf) (idleW, addedW float64) {
+	idleW = p.IdleGain * i.Hardware.Profile.IdleW
+	return idleW, max(openW(p, i)-idleW, 0)
+}
+
+// sumRanked takes from each budget what its feed would draw in the end with all of its ranked instances capped, and sums what they could add.
+func sumRanked(e *forecast.Estimate, budgets []budget, openW powerOf) {
+	for _, p := range e.Pools {
+		for _, i := range p.Instances {
+			idleW, addedW := rankedPower(p, i, openW)
+			for _, id := range e.FeedsOf[i.Slot] {
+				b := &budgets[id]
+				b.settledW -= idleW
+				b.wholeW += addedW
+				b.variance += addedW * addedW / 4
+			}
+		}
+	}
+}
+
+// mayBind reports whether a budget that lacks only its aim could be too small for all of its ranked instances' claims.
+func (b *budget) mayBind() bool {
+	const roundingW = 1
+	return b.aimW+b.settledW < b.wholeW+roundingW
+}
+
+// rankedClaims lists those of the ranked instances on feeds that may bind, in order. All others would be granted.
+// It takes from each budget what they would draw in feedAheadS if they were capped.
+func (a *Allocator) rankedClaims(e *forecast.Estimate, budgets []budget, openW powerOf) (claims []claim) {
+	if !slices.ContainsFunc(budgets, func(b budget) bool { return b.mayBind() }) {
+		return nil
+	}
 	for _, p := range e.Pools {
 		for at, i := range p.Instances {
 			feeds := e.FeedsOf[i.Slot]
-			if !slices.ContainsFunc(feeds, func(id int) bool { return budgets[id].limited }) {
+			if !slices.ContainsFunc(feeds, func(id int) bool { return budgets[id].mayBind() }) {
 				continue
 			}
-			idleW := p.IdleGain * i.Hardware.Profile.IdleW
-			c := claim{slot: i.Slot, pool: p.ID, place: a.place(p, at), settledW: max(openW(p, i)-idleW, 0), pinned: at < p.Pinned}
+			idleW, addedW := rankedPower(p, i, openW)
+			c := claim{slot: i.Slot, pool: p.ID, place: a.place(p, at), order: len(claims), settledW: addedW, pinned: at < p.Pinned}
 			// One that will hardly empty by a cut's deadline keeps its lane, unless the ceiling needs it in the end.
 			stays := e.Outlasts(p, i, feedAheadS)
 			if stays > forecast.DeadlineShare && e.Outlasts(p, i, forecast.DeadlineS) > 0.5 {
@@ -166,16 +201,12 @@ func (a *Allocator) rankedClaims(e *forecast.Estimate, budgets []budget, openW f
 			}
 			c.aheadW = (1 - stays) * c.settledW
 			for _, id := range feeds {
-				b := &budgets[id]
-				b.settledW -= idleW
-				b.aheadW -= idleW + c.settledW - c.aheadW
-				b.wholeW += c.settledW
-				b.variance += c.settledW * c.settledW / 4
+				budgets[id].aheadW -= idleW + c.settledW - c.aheadW
 			}
 			claims = append(claims, c)
 		}
 	}
-	slices.SortStableFunc(claims, func(x, y claim) int { return cmp.Compare(x.place, y.place) })
+	slices.SortFunc(claims, func(x, y claim) int { return cmp.Or(cmp.Compare(x.place, y.place), x.order-y.order) })
 	return claims
 }
 

@@ -76,16 +76,17 @@ func (f *Forecaster) drain(p *Pool, drains []drain) {
 		d.first[0] = remains{}
 	}
 	var left remains
+	var present work
 	for from := 0; from < count; from += skip {
 		to := min(from+skip, count)
 		i := p.Instances[(from+to)/2]
-		f.gather(p, i, &f.work)
+		f.gather(p, i, &present)
 		left.room = p.RoomOf(i, p.PackedS())
 		// An entry starts from the one before it.
 		entry, before := from/stride+1, (from+stride-1)/stride
 		for at := range drains {
 			d := &drains[at]
-			f.remains(p, i, d.horizonS, &left)
+			f.remains(p, i, &present, d.horizonS, &left)
 			d.first[entry].setSum(&d.first[before], &left, float64(to-from))
 		}
 	}
@@ -168,7 +169,7 @@ func (f *Forecaster) Stays(p *Pool, i *Instance) (atDeadline, afterHold float64)
 }
 
 // remains fills in all of r but its room.
-func (f *Forecaster) remains(p *Pool, i *Instance, horizonS float64, r *remains) {
+func (f *Forecaster) remains(p *Pool, i *Instance, w *work, horizonS float64, r *remains) {
 	*r = remains{room: r.room}
 	profile := &i.Hardware.Profile
 	idleW := p.IdleGain * profile.IdleW
@@ -181,16 +182,16 @@ func (f *Forecaster) remains(p *Pool, i *Instance, horizonS float64, r *remains)
 	if p.HasContexts {
 		horizonS -= float64(i.ReadingS)
 	}
-	r.busy, r.answers = f.work.outlast(horizonS)
+	r.busy, r.answers = w.outlast(horizonS)
 	if i.Foreign > 0 {
 		r.busy, r.answers = 1, r.answers+float64(i.Foreign)
 	}
 	if profile.LingerS > 0 {
-		earlier, _ := f.work.outlast(horizonS - profile.LingerS)
+		earlier, _ := w.outlast(horizonS - profile.LingerS)
 		r.lingerW = p.IdleGain * profile.LingerW * max(earlier-r.busy, 0)
 	}
 	left := r.answers / float64(i.Running())
-	r.addedS, r.kvTokens = left*f.work.addedS, left*float64(i.KVTokens)
+	r.addedS, r.kvTokens = left*w.addedS, left*float64(i.KVTokens)
 	r.watts = idleW + r.lingerW + r.busy*(p.BusyGain*profile.DecodeW(numeric.Ratio(r.answers, r.busy))-idleW)
 	r.wakeW = (1 - r.busy) * wakeW
 	r.variance = r.busy * (1 - r.busy) * wakeW * wakeW

@@ -3,12 +3,16 @@ package forecast
 import (
 	"github.com/ebbgate/ebbgate/internal/core/lengths"
 	"github.com/ebbgate/ebbgate/internal/core/model"
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
 // Estimate is what the leader knows of the site at one moment. Those who are given it only read it, but for Pool.CapLast.
 type Estimate struct {
+	// Parallel is nil unless the site is large enough to gain from it.
+	Parallel numeric.Parallel
+
 	// ElapsedS is the time since the last estimate, or 0 if no node has been heard in it.
 	NowS, ElapsedS float64
 	// Renewed is set when the answers' lengths have been worked out again, about once a second.

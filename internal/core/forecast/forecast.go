@@ -86,13 +86,13 @@ func (f *Forecaster) Update(e *Estimate, anew, hurried bool) {
 	if !hurried {
 		f.SoonS = max(leastSoonS, soonShare*f.shortestAnswerS())
 	}
-	for id, p := range e.Pools {
+	e.Parallel.Each(len(e.Pools), func(id int) {
 		for at, horizonS := range HorizonsS {
 			f.drains[id][at].horizonS = horizonS - drainLagS
 		}
 		f.drains[id][Soon].horizonS = f.SoonS
-		f.drain(p, f.drains[id][from:])
-	}
+		f.drain(e.Pools[id], f.drains[id][from:])
+	})
 }
 
 func (f *Forecaster) shortestAnswerS() (shortestS float64) {

@@ -7,6 +7,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/forecast"
 	"github.com/ebbgate/ebbgate/internal/core/metering"
 	"github.com/ebbgate/ebbgate/internal/core/model"
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/rest"
 )
@@ -40,7 +41,8 @@ type estimator struct {
 	backlog Backlog
 	latest  forecast.Estimate
 
-	stepped bool
+	parallel numeric.Parallel
+	stepped  bool
 	// firstHeardS is when a machine was first heard, or the last estimate if none has been.
 	firstHeardS *float64
 	// restoredAtS is the time of a Memory that no estimate has used yet.
@@ -102,7 +104,11 @@ func (e *estimator) estimate(nowS float64, commanded bool) *forecast.Estimate {
 	}
 	for _, p := range e.pools {
 		p.describeWorkers(nowS, l.ElapsedS)
-		p.list(nowS, l.ElapsedS)
+		p.follow(nowS, l.ElapsedS)
+	}
+	e.chooseCores()
+	l.Parallel.Each(len(e.pools), func(id int) { e.pools[id].list(nowS) })
+	for _, p := range e.pools {
 		if l.Renewed && len(p.Instances) > 0 {
 			p.compareHardware()
 			p.paces.renew(&p.Pool)
@@ -111,6 +117,21 @@ func (e *estimator) estimate(nowS float64, commanded bool) *forecast.Estimate {
 	l.Site = e.site()
 	e.observeFeeds(nowS, elapsedS)
 	return l
+}
+
+// chooseCores lets this plan use many, if the site is large. Pools share their flows, so it may not while an answer would add one.
+func (e *estimator) chooseCores() {
+	const leastSlots = 8000 // a plan for fewer takes under 10 ms
+	if e.latest.Parallel = nil; e.parallel == nil || e.roster.SlotCount < leastSlots {
+		return
+	}
+	addsFlow := make([]bool, len(e.pools))
+	e.parallel(len(e.pools), func(id int) {
+		addsFlow[id] = slices.ContainsFunc(e.pools[id].all, func(i *instance) bool { return slices.ContainsFunc(i.Answers, e.traffic.lacksFlowOf) })
+	})
+	if !slices.Contains(addsFlow, true) {
+		e.latest.Parallel = e.parallel
+	}
 }
 
 func (e *estimator) observePower(nowS, elapsedS float64, commanded bool) {
@@ -170,7 +191,8 @@ func (e *estimator) quickTokens() []float32 {
 // gave records the roles of the plan that was made from the latest estimate. Instances that it had set aside keep theirs.
 func (e *estimator) gave(roles []plan.Role) plan.Loads {
 	rooms := plan.NewRooms(len(roles), slices.ContainsFunc(e.pools, func(p *pool) bool { return p.HasContexts }))
-	for _, p := range e.pools {
+	e.latest.Parallel.Each(len(e.pools), func(id int) {
+		p := e.pools[id]
 		steered := p.usable
 		for _, i := range p.all {
 			if len(steered) > 0 && steered[0] == i {
@@ -180,6 +202,6 @@ func (e *estimator) gave(roles []plan.Role) plan.Loads {
 			room := p.roomOf(i)
 			rooms.Set(i.Slot, i.Load, &room)
 		}
-	}
+	})
 	return rooms.Loads
 }

@@ -94,9 +94,9 @@ func (e *estimator) observeFeeds(nowS, elapsedS float64) {
 	if len(e.feeds) == 0 {
 		return
 	}
+	e.latest.Parallel.Each(len(e.pools), func(id int) { e.pools[id].averageRoles(elapsedS) })
 	steeredW := make([]float64, len(e.feeds))
 	for _, p := range e.pools {
-		p.averageRoles(elapsedS)
 		for _, i := range p.usable {
 			for _, id := range e.latest.FeedsOf[i.Slot] {
 				steeredW[id] += i.countedShare() * p.lastW(nowS, i)
@@ -104,7 +104,8 @@ func (e *estimator) observeFeeds(nowS, elapsedS float64) {
 		}
 	}
 	guessed := e.guessing(nowS)
-	for id, f := range e.feeds {
+	e.latest.Parallel.Each(len(e.feeds), func(id int) {
+		f := e.feeds[id]
 		draw := f.draw(nowS)
 		draw.Guessed, f.workKW = guessed, (draw.RecentW-draw.IdleW)/1000
 		f.power.Advance(nowS, elapsedS, draw, nil, false)
@@ -112,7 +113,7 @@ func (e *estimator) observeFeeds(nowS, elapsedS float64) {
 		estimate.IdleKW = f.status().IdleKW
 		estimate.OpenW, estimate.SideShare = f.survey()
 		e.latest.Feeds[id] = estimate
-	}
+	})
 	e.describeSides()
 }
 

@@ -82,11 +82,14 @@ func (p *Planner) feedLimits(nowS float64) (limits []allocate.Limit) {
 // limits follows the rest of a status.
 func (p *Planner) limits(nowS float64, status *Status, feedLimits []allocate.Limit) Limits {
 	all := Limits{LimitKW: p.allocator.LimitKW, IdleKW: p.power.IdleKW(), InForce: p.siteLimits(nowS, status), Feeds: []FeedStatus{}}
+	steered := make([][]allocate.Limit, len(p.feeds))
+	for _, limit := range feedLimits {
+		steered[limit.Feed] = append(steered[limit.Feed], limit)
+	}
 	for id, f := range p.feeds {
 		feed := f.status()
 		all.Feeds = append(all.Feeds, feed)
-		steered := slices.DeleteFunc(slices.Clone(feedLimits), func(limit allocate.Limit) bool { return limit.Feed != id })
-		all.InForce = append(all.InForce, p.limitsOnFeed(nowS, f, feed, steered)...)
+		all.InForce = append(all.InForce, p.limitsOnFeed(nowS, f, feed, steered[id])...)
 		if feed.Machines == 0 {
 			all.LimitWarnings = append(all.LimitWarnings, fmt.Sprintf("no machine has the labels of the feed %s, so nothing is kept within its limits", f.Name))
 			continue

@@ -187,14 +187,18 @@ func (p *pool) use(i *instance) {
 	p.usable = append(p.usable, i)
 }
 
-// list gives the estimate the instances that are steered.
-func (p *pool) list(nowS, elapsedS float64) {
+// follow brings the pool's averages up to date, and sets its canaries aside.
+func (p *pool) follow(nowS, elapsedS float64) {
 	p.followLongPrompts(elapsedS)
 	p.followContexts(elapsedS)
 	p.followSearches(elapsedS)
 	p.AsideW, p.AsideS = forecast.Normal{}, 0
 	p.takeCanaries(elapsedS)
 	p.setCanariesAside(nowS, elapsedS)
+}
+
+// list gives the estimate the instances that are steered. It changes nothing beyond the pool.
+func (p *pool) list(nowS float64) {
 	p.Instances, p.Pinned, p.Busy, p.NowW, p.RecentW = p.Instances[:0], 0, 0, 0, 0
 	p.addInstances(nowS)
 	p.shared = p.Pinned

@@ -16,6 +16,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/forecast"
 	"github.com/ebbgate/ebbgate/internal/core/model"
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/rest"
 )
@@ -46,6 +47,8 @@ type Settings struct {
 	Peers []fleet.Location
 	// OneRanking is allocate.Settings'.
 	OneRanking bool
+	// Parallel, if set, shares a large site's pools and feeds among cores. It changes no plan.
+	Parallel numeric.Parallel
 }
 
 // Planner makes the leading controller's plans.
@@ -70,6 +73,7 @@ func New(settings Settings) *Planner {
 	p := &Planner{}
 	settings.Site.Limited = settings.LimitKW > 0
 	p.init(settings.Classes, settings.Site)
+	p.parallel = settings.Parallel
 	p.steward = rest.NewSteward(settings.Rest)
 	p.initFeeds(settings.Feeds, settings.Site)
 	for _, pool := range p.pools {

@@ -110,6 +110,12 @@ func (t *traffic) flow(id report.Flow) *flow {
 	return t.byID[id]
 }
 
+// lacksFlowOf reports whether asking for an answer's flow would change anything.
+func (t *traffic) lacksFlowOf(answer report.Answer) bool {
+	id := answer.Flow()
+	return (int(id) >= len(t.byID) || t.byID[id] == nil) && int(id.Class()) < len(t.Bursts)
+}
+
 // learnKinds takes what an instance's report says of the lengths of each kind of request.
 func (t *traffic) learnKinds(state *report.Instance) {
 	for at := range state.Grown {

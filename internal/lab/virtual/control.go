@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/ebbgate/ebbgate/internal/base/cores"
 	"github.com/ebbgate/ebbgate/internal/core/command"
 	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
@@ -82,7 +83,7 @@ func (w *world) newLoop() *loop.Loop {
 		}
 		settings.CommitmentKW, settings.FlexAheadShare = w.scenario.CommitmentKW, w.scenario.FlexAheadShare
 		settings.LimitKW, settings.RampUpKWPerS, settings.Feeds = w.scenario.LimitKW, w.scenario.RampUpKWPerS, w.feedSettings()
-		settings.Rest = w.restSettings()
+		settings.Rest, settings.Parallel = w.restSettings(), cores.Share
 		settings.Here, settings.Peers = locations(w.scenario)
 		if allowed := w.scenario.LatencyAllowance; allowed != nil {
 			settings.Allowances = fleet.Allowances(*allowed)
