@@ -1,5 +1,5 @@
 // Package virtual runs a scenario in virtual time: with no clock and no sockets, so that a scenario and a seed replay exactly.
-// One thread follows the agenda, and other cores help with what many nodes do at one moment (parallel.go).
+// One thread follows the agenda, and at a campus other cores help with what many nodes do at one moment (parallel.go).
 //
 // The decisions of routers, gates, controllers and clients are the shipped code, and the
 // engines and facility are the simulator's. Links have delays and partitions but

@@ -30,7 +30,7 @@ func (w *world) newNotices() sideBySide[*instance, notice] {
 
 // giveNotices does at each tick what every gate does for each of its instances. Only the crowded ones have anything to say.
 func (w *world) giveNotices() {
-	w.notices.do(w.crowded, w.policy.shipsGates)
+	w.notices.do(w.crowded, w.sharesCores())
 	w.crowded = slices.DeleteFunc(w.crowded, func(in *instance) bool { return !in.crowded })
 }
 

@@ -3,6 +3,8 @@ package virtual
 import (
 	"runtime"
 	"sync/atomic"
+
+	"github.com/ebbgate/ebbgate/internal/core/campus"
 )
 
 // Much of a drill is the same work for many gates at one moment: reports, ticks and notices. Each gate's part is
@@ -14,6 +16,11 @@ const (
 	// A core is woken only for chunksEach chunks or more, which take far longer than the waking.
 	chunksEach = 3
 )
+
+// sharesCores reports whether the site is large enough. A smaller one's gates stay in one core's cache, and moving them costs what it gains.
+func (w *world) sharesCores() bool {
+	return w.policy.shipsGates && len(w.machines) > campus.WindowGates
+}
 
 // sideBySide is one kind of such work. Its memory is used again each time.
 type sideBySide[Item, Result any] struct {

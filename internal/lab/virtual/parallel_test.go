@@ -19,8 +19,8 @@ import (
 // The site is just large enough for its reports and its plans to be shared among cores. It is worth running with -race.
 func TestADrillGivesTheSameReportOnManyCoresAsOnOne(t *testing.T) {
 	t.Parallel()
-	s := load(t, "agents", 0.8)
-	s.Fleet.Small, s.DurationS, s.Events = 7000, 6, nil
+	s := load(t, "agents", 1.01)
+	s.Fleet.Small, s.DurationS, s.Events = 6500, 6, nil
 	s.Feeds = []scenario.Feed{
 		{Name: "tight", Machines: scenario.MachineRange{End: 200}, LimitKW: 1800},
 		{Name: "slack", Machines: scenario.MachineRange{First: 100, End: 800}, LimitKW: 100_000},

@@ -29,7 +29,7 @@ func (w *world) newReports() sideBySide[*machine, draft] {
 }
 
 func (w *world) sendReports(phase int) {
-	w.reports.do(w.machines[phase*len(w.machines)/reportPhases:(phase+1)*len(w.machines)/reportPhases], w.policy.shipsGates)
+	w.reports.do(w.machines[phase*len(w.machines)/reportPhases:(phase+1)*len(w.machines)/reportPhases], w.sharesCores())
 	for i := phase; i < len(w.routers); i += reportPhases {
 		if r := w.routers[i]; r.running() {
 			counts := r.report()

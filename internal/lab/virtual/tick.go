@@ -53,7 +53,7 @@ func (w *world) tickTogether(instances []*instance) {
 			in.now() // A machine's instances share its clock, which they then only read.
 		}
 	}
-	w.ticks.do(instances, w.policy.shipsGates)
+	w.ticks.do(instances, w.sharesCores())
 }
 
 // tick does what the gate's state machine asks for. Only a canary takes any time.
