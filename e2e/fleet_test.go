@@ -232,8 +232,7 @@ func runFleetDrill(t *testing.T, mayRunIn, rest string) (report *score.FleetRepo
 // playFleetDrill runs three sites, each in an area of its own, and any that rest begins with, on real processes. Nothing in them is flexible.
 func playFleetDrill(t *testing.T, mayRunIn, rest string) (report *score.FleetReport, output string) {
 	t.Helper()
-	dir := t.TempDir()
-	require.NoError(t, os.WriteFile(filepath.Join(dir, "site.yaml"), []byte(`
+	return playFleetOf(t, `
 fleet: {large: 8, small: 1, routers: 2, machines: 1}
 duration_s: 60
 traffic:
@@ -242,7 +241,14 @@ traffic:
   prompt_tokens: {mean: 600, sigma: 0.5, max: 2000}
   output_tokens: {mean: 250, sigma: 0.3, max: 400}
   keys: {count: 20}
-  may_run_in: `+mayRunIn), 0o600))
+  may_run_in: `+mayRunIn, rest)
+}
+
+// playFleetOf is playFleetDrill with any scenario for the sites.
+func playFleetOf(t *testing.T, site, rest string) (report *score.FleetReport, output string) {
+	t.Helper()
+	dir := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "site.yaml"), []byte(site), 0o600))
 	path := filepath.Join(dir, "fleet.yaml")
 	require.NoError(t, os.WriteFile(path, []byte(`
 sites:
