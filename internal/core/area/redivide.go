@@ -22,6 +22,9 @@ const (
 const (
 	// spareShare of a site's cut is left between its new part and the most that it can do, so that noise does not make it short again.
 	spareShare = 0.03
+	// A silent site that needed its peers is relied on for takingBackShare of what it can cut alone. Their answers come home,
+	// and keep it well under that figure for half a minute.
+	takingBackShare = 0.8
 	// leastMoveShare of the call is the least that is worth new commands.
 	leastMoveShare = 0.01
 	// A site that cuts under evenShare of what its offer would give it is brought up, by evenStepShare of the call at a time.
@@ -122,7 +125,9 @@ func accountOf(c command.Command, part command.Part, site Site, key string) acco
 		if part.Durable {
 			keptKW = part.KW
 		}
-		keptKW = min(keptKW, summary.AvailableAloneKW) // It has probably lost its leases too.
+		if keptKW > summary.AvailableAloneKW { // It has probably lost its leases too.
+			keptKW = takingBackShare * summary.AvailableAloneKW
+		}
 	case a.said.Outcome != "" && !a.said.open() && !a.said.Yielded:
 		keptKW = 0
 	case !agrees:

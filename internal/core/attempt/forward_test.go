@@ -288,3 +288,20 @@ func TestALastingAnswerLeavesASilentLinkBeforeOtherShortContexts(t *testing.T) {
 	assert.Greater(t, r.Need.PeerSilenceS(s.nowS, 500), wire.LeastPeerSilenceS+0.2)
 	assert.InDelta(t, wire.LeastPeerSilenceS, r.Need.PeerSilenceS(s.nowS, 2500), 0)
 }
+
+// A gate that kept its slack for such an answer would refuse new requests, and then give the slack to the next answer of the surge.
+func TestALateAnswerHasNoSlackKeptForItInASurge(t *testing.T) {
+	for _, peersLost := range []bool{true, false} {
+		s := newSender()
+		s.sendAway(1, plan.Lease{Site: east.Site, Share: 1, ForS: 4, Allowance: ample})
+		r := s.begin(anywhere)
+		r.Forwarded(s.nowS, wire.Verdict{Model: big})
+		s.nowS += 3
+		s.Peers.LinkUp(east.Site, peerTripS)
+		if s.nowS += 0.6; !peersLost {
+			s.Peers.LinkUp(west.Site, peerTripS)
+		}
+		r.Failed(s.nowS, event.Failure{Cause: fleet.CauseLinkSilent}, event.Progress{Model: &big, Tokens: 10})
+		assert.Equal(t, []bool{true, peersLost}, []bool{r.Proposal.Stalled, r.Proposal.Further})
+	}
+}

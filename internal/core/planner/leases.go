@@ -206,6 +206,11 @@ func (p *Planner) peering() Peering {
 		told.AwayPerS += ps.Arrivals[id].sum(ps.SpanS, report.Left, report.LeftInArea).Requests
 		told.GuestsPerS += ps.Arrivals[id].sum(ps.SpanS, report.Guest, report.Neighbour).Requests
 	}
+	// A leader with no recent memory has yet to learn how much of the site's traffic runs elsewhere.
+	const learnedS = 3
+	if told.AwayPerS > 0 && p.traffic.SpanS < learnedS {
+		told.AvailableAloneKW = 0
+	}
 	for _, other := range ps.others {
 		told.Peers = append(told.Peers, p.peerStatus(other))
 	}

@@ -50,6 +50,7 @@ func TestWorkGoesOnLeavingWithNoControllerUntilTheCutEnds(t *testing.T) {
 	assert.True(t, report.Passed, report.Summary())
 	south := report.Sites[0]
 	assert.GreaterOrEqual(t, south.BeforeKW-slices.Max(south.Report.PowerKW[85:150]), 0.95*60, "alone it cuts under 40 kW")
+	assert.Less(t, sites["south-1"].at(116).AvailableAloneKW, 50.0, "the new leader does not take the work at home for all there is")
 	assert.NotEmpty(t, sites["east-1"].at(145).Peers[0].Granted)
 	assert.Empty(t, sites["east-1"].at(229).Peers[0].Granted, "a lease that is no longer used lapses")
 }

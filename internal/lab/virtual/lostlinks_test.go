@@ -21,3 +21,16 @@ func TestAnAreasCutHoldsAsOneSiteLosesItsLinks(t *testing.T) {
 	require.GreaterOrEqual(t, slices.Min(cutsKW[95:104]), 0.9*88)
 	knownbug.Expect(t, "CU4", func(t knownbug.T) { assert.GreaterOrEqual(t, slices.Min(cutsKW[105:135]), 0.9*88) })
 }
+
+func TestASplitSiteGoesOnSendingTheWorkOfBothHalvesAway(t *testing.T) {
+	t.Parallel()
+	const halves = "isolate: [rack/0-9, router/0-1, controller/0], from: [rack/10-19, router/2, controller/1-2]"
+	m := busyFleet(t, "{at_s: 70, site: south-1, curtail: {cut_kw: 60, for_s: 600}}", "{at_s: 105, site: south-1, "+halves+"}")
+	m.DurationS = 150
+	report := playFleet(t, m, "", virtual.Options{NoHistory: true})
+	assertNothingLostOrMisplaced(t, report)
+	south := report.Sites[0]
+	cutKW := south.BeforeKW - slices.Max(south.Report.PowerKW[115:150])
+	t.Logf("%.1f kW", cutKW)
+	assert.GreaterOrEqual(t, cutKW, 0.9*60)
+}

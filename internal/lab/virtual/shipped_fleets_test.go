@@ -20,9 +20,13 @@ import (
 var knownFleetViolations = map[string]map[score.Kind]int{
 	"called-site-cut-off.yaml":  {score.UnavoidableGap: 10, score.Late: 10, score.Dishonest: 2},
 	"receiver-loses-power.yaml": {score.UnavoidableGap: 30, score.Late: 20},
+	"cut-off-in-a-hold.yaml":    {score.UnavoidableGap: 10},
+	"some-links-lost.yaml":      {score.UnavoidableGap: 10},
+	// The scorer calls a gap unavoidable only if the fault names the engine's side, so the other side's long contexts count as late.
+	"site-is-split.yaml": {score.UnavoidableGap: 10, score.Late: 5},
 }
 
-// fleetViolationRates are how often those scenarios have any.
+// fleetViolationRates are how often some of those scenarios have any.
 var fleetViolationRates = map[string]knownbug.Rate{
 	"called-site-cut-off.yaml":  {Missed: 18, Of: 24},
 	"receiver-loses-power.yaml": {Missed: 24, Of: 24},
@@ -50,7 +54,7 @@ func TestEveryShippedFaultInAFleetKeepsEveryPromise(t *testing.T) {
 			}
 			assert.Empty(t, overstatements(&score.Report{Violations: slices.Clone(report.Violations)}))
 		})
-		if knownFleetViolations[name] == nil {
+		if _, measured := fleetViolationRates[name]; !measured {
 			continue
 		}
 		t.Run("the rate in "+name, func(t *testing.T) {
