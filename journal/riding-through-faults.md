@@ -1,0 +1,101 @@
+# Keeping a cut through the loss of a site, a link or the controllers
+
+Figures are from virtual time on simulated accelerators, on the fleet's real traffic with nothing flexible. kW are given for a southern site at full size, which has 1,750 large instances.
+It is called for 2,300 kW at 120 s, and the fault comes at 200 s. Work on the design used one seed at a twentieth of the size, with three receivers.
+
+## The problem
+
+A called site that was cut off for a minute cut 980 kW 30 s later, and had 1,790 of its 2,300 a minute after its links returned. 41 of its 88 instances were then awake for 87 moved answers.
+With no controller its leases lapsed in 4 s. Split in two, it kept 65%. And an area took 12 s to make up a shortfall, or never did if the short site had taken the call.
+
+## The least dip that physics allows
+
+An instance reads 12,500 tokens a second, at 2,780 W. It draws 486 W idle, and about 1,800 with any answer. A silent link is given up after 0.6 s, which leaves 2.4 s of the gap.
+The hold keeps 440 instances awake, and each of those can spare about 0.8 s for reading before its own young answers are late. The tokens are counted from the runs' engine logs.
+
+| Fault | To read again | Instances that must wake | Least cut for those 2.4 s | Measured, least second |
+|---|---|---|---|---|
+| Cut off from all peers | 42 million tokens, or 3,300 s | 1,240 of 1,310 | -670 kW, or -29% | -22 to -25% |
+| One of three peers is lost | A third of that, which others can read. But contexts of over 27,000 tokens need an idle instance, and only home has any | About 130 | 87% | 83% |
+| Split in two | Half of the answers at home: 11 to 15 million | 240 to 360 | 59 to 70% | 62 to 76% |
+| A receiver loses power | Its own clients' 3,300 s, at the nearest sites | None: they are awake | 320 kW more in a 10 s mean, where a limit leaves 235 | |
+| Controllers are down | Nothing | None | 100% | 97% |
+
+The first row does better than its bound because reading goes on for longer than 2.4 s, beside new work. New requests bring another 280 s of reading each second, so **the site is full for about a second, and must refuse some.**
+So no placement keeps 80% through the first seconds of a split, or 90% at the site that loses a peer. A third of the fleet's links is less than a tenth of an area's cut.
+
+Nothing physical keeps the instances awake afterwards. Answers that outlast 30 s are 30% of those tokens, and fit on 400 instances, where the site alone needs 1,040. Those that outlast two minutes are 5%, and fit on 90.
+
+With [rest](resting-machines.md), the awake instances are 1.1 times what the site's own work needs, which is 60% of them. They can read 2,500 s within the gap, against 3,300 and the new work.
+**A site cannot both rest that deeply and take all its work back on time.** That is the largest miss that is left.
+
+## Answers that come home
+
+The kinds that routers already know predict this well: of 84 answers that outlasted two minutes, 79 were foreseen. So the pool stands in one line, and an answer starts from its head, from a third of the way, or from its end.
+It goes further forward when its chance of keeping an instance awake by itself is more than the share of one that it takes. Each kind fills as much of the line as it needs, so nobody has to know the totals.
+
+| Each on top of the one above | Cut 30 s later | A minute after the links returned | Instances with an answer that outlasted two minutes | Refused beside room |
+|---|---|---|---|---|
+| Before | 980 | 1,790 | 39 | 58 |
+| The line | 1,100 | 1,960 | 34 | 45 |
+| Lasting answers leave the link at 0.6 s, and not 1.0 | 880 | 1,710 | 35 | 67 |
+| One proposal at a time, and a dearer place at the head | **1,200** | **2,120** | **18** | 82 |
+| No gate keeps slack in a surge, and a withheld call gets its gap anew | Not run | | | **0** |
+
+- **The line alone did little.** Lasting answers have short contexts, so they left the link last, and found every instance full. They then took scraps of room wherever those came free.
+- **Sending them first made it worse.** 250 searches began in one instant, and each held up to twelve reservations. So the head looked six times as full as it was.
+- **The refusals were not for lack of room.** An answer that is already late has gates shut out new work, to gather slack for it. Each try shut more of them, and the next moved answer took the slack.
+  Some were late only because a tool call was being withheld. Those arrived with no time left, and so kept their instances from reading anything else.
+- **Tight packing starved the longest contexts.** They wait 0.7 s, to outlast a packet that is lost twice, and one then found no empty instance for 4 s.
+  No lost packet silences two peers at once, so they now leave after 0.4 s in that case. The worst gap went from 4.5 s over its reading to 0.5. With one peer lost they still wait, and are 0.6 to 1.0 over.
+
+What keeps the last 8% at this size is long answers that began while the site was alone. With no moved answer, 31 instances would have been awake, for 33. The whole cut needs 22.
+
+The line also served splits, and any loss of a fifth of a pool, up to the commit "Keep the line for surges to the loss of all peers". At a fifth of the size a split was under 80% for 4 s with it and 3 s without, and was whole as soon.
+
+## One peer of several
+
+An answer went to another peer only if its draw was within the leases that were left, so a third came home. It now uses any reserve, if the site is sending all that it can.
+
+A lost site's clients all go to the nearest sites, which read what they could and passed on only what they had no room for. One run at a fifth of the size, with two called sites and five units of receivers:
+
+| Answers that have 0.5 s to spare | Refused | Beside room | Displaced by guests | Highest receiver, of its limit | The area's least cut |
+|---|---|---|---|---|---|
+| Stay | 100 | 37 | 106 | 101.6% | 85% |
+| **Go on to other areas' reserves** | 4 | 0 | 3 | 101.2% | 82% |
+
+The cut pays 3 points, since the called sites' answers want the same instances. Passing on two thirds, also to neighbours, gave the same limit at a twentieth of the size, and was not committed.
+What still passes the limit is the long contexts, which have no time to travel, and the lost site's new requests, for which packing takes some seconds to make room.
+
+## No controller
+
+| Option | Why, or why not |
+|---|---|
+| Leases of five minutes | Room that only stands by could not move to a site that is called. Not built |
+| Routers ask for leases | Forty routers would have to agree on a division, with new messages. Not built |
+| **The granter renews a lease that is being used** | Chosen. It repeats the last ask to itself, claiming to hold nothing, so the renewal is counted like any other. It already enforces each lease |
+
+The schedule says how much leaves at each stage, and only for as long as work has been leaving without a break. A granter of 0.7.0 declines, and the request runs at home.
+Nobody trims the cut, so it ran 6 to 11% deep. A receiver with no controller still takes no guests, since nobody would watch its limit. The others took up its share, with a least cut of 98%.
+A lease is lost if its granter changes its leader meanwhile. The last asks could go in the handover, which was not built.
+
+## A split
+
+The half with no leader follows the schedule, so it was mended by the same change: 79% in place of 65%, from 30 s on. But the leader then asked for room for only the routers that it heard, and both halves shared that.
+It now goes on asking for what it last saw from all of them, which gave 94 to 97%.
+
+A client could take its answer to a router on its gate's side, and nothing would be read again. That needs clients that reach both sides, and would spend the gap on finding out. It was not built.
+
+## An area's shortfall
+
+| Change | The area's cut is whole again after |
+|---|---|
+| Ask every 2 s, and move the least that a site has lacked for 3 s | 12 s |
+| Ask every 0.5 s while a call is in force, and move what it lacks after 2 s | 8 to 9 s |
+| The same, if the short site took the call and is cut off: before, never | 9 s |
+
+Those are on short contexts. We had [ruled out](one-call-for-an-area.md#when-the-giver-is-lost) a second giver, since two would count the same room. But a site can always make its *own* part deeper, and that needs no agreement.
+The giver later finds a revision that it did not give, as it would after a recovery, and gives its own again once it is no longer short.
+
+On real traffic a silent site cut 65% of its `available_alone_kw` after 10 s, and 90% after 20. Relying on all of that left the area at 83% after 10 s, while the other site had room.
+It is now relied on for 80%. The area then runs up to 12% deep for as long as the site is silent. Taking that back after half a minute would need a site to ease its own part, and was not built.
