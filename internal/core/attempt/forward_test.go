@@ -274,7 +274,7 @@ func TestAContextThatIsTooLongForTheGapLeavesFirstOnceAllPeersAreSilent(t *testi
 	r := s.begin(anywhere)
 	r.Forwarded(s.nowS, wire.Verdict{Model: big})
 	r.Need.Profile = new(profiles.Larkspur(fleet.Large))
-	patienceS := func() float64 { return r.Need.PeerSilenceS(s.nowS, 60_000) }
+	patienceS := func() float64 { return r.Need.PeerSilenceS(s.nowS, 60_000, s.nowS > s.Peers.AllSilentS()) }
 	s.nowS += 0.3
 	assert.InDelta(t, wire.UrgentPeerSilenceS, patienceS(), 0)
 	s.Peers.LinkUp(west.Site, peerTripS)
@@ -285,8 +285,8 @@ func TestALastingAnswerLeavesASilentLinkBeforeOtherShortContexts(t *testing.T) {
 	s := newSender()
 	r := s.begin(anywhere)
 	r.Forwarded(s.nowS, wire.Verdict{Model: big})
-	assert.Greater(t, r.Need.PeerSilenceS(s.nowS, 500), wire.LeastPeerSilenceS+0.2)
-	assert.InDelta(t, wire.LeastPeerSilenceS, r.Need.PeerSilenceS(s.nowS, 2500), 0)
+	assert.Greater(t, r.Need.PeerSilenceS(s.nowS, 500, false), wire.LeastPeerSilenceS+0.2)
+	assert.InDelta(t, wire.LeastPeerSilenceS, r.Need.PeerSilenceS(s.nowS, 2500, false), 0)
 }
 
 // A gate that kept its slack for such an answer would refuse new requests, and then give the slack to the next answer of the surge.

@@ -137,7 +137,8 @@ func (c *call) outwaited(silentS float64) bool {
 		contextTokens = c.client.PromptTokens + c.client.Tokens
 	}
 	waits := awaits[*action.Relay](c) || awaits[*action.Forward](c)
-	return waits && silentS > c.need.PeerSilenceS(c.client.world.nowS-silentS, contextTokens)
+	allSilent := c.router.core.Senses.AwakeS() > c.router.core.Peers.AllSilentS()
+	return waits && silentS > c.need.PeerSilenceS(c.client.world.nowS-silentS, contextTokens, allSilent)
 }
 
 func (l *peerLink) failAway(lost func(*call) bool, cause fleet.Cause) {

@@ -6,6 +6,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/admit"
 	"github.com/ebbgate/ebbgate/internal/core/attempt/action"
 	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/gap"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/core/wire"
@@ -86,8 +87,14 @@ func (c *call) openAway(ctx context.Context, a *action.Forward) (opened bool) {
 		stream.Widen()
 	}
 	// A long prompt may wait long for its verdict. From a silent link it must still come home before shorter answers fill the room.
-	stream.SetPatience(func(silentS float64) float64 { return need.PeerSilenceS(c.rt.Clock.NowS()-silentS, 0) })
+	stream.SetPatience(func(silentS float64) float64 { return c.rt.peerPatienceS(need, silentS, 0) })
 	return true
+}
+
+// peerPatienceS is how long a stream waits for a link that has been silent for silentS. Any goroutine may call it.
+func (rt *Router) peerPatienceS(need gap.Need, silentS float64, contextTokens int) float64 {
+	allSilentS := rt.peersSilentS.Load()
+	return need.PeerSilenceS(rt.Clock.NowS()-silentS, contextTokens, allSilentS != nil && rt.Strain.AwakeS() > *allSilentS)
 }
 
 func (a *away) exchange(ctx context.Context, message gatelink.Forward) (wire.Verdict, error) {
@@ -123,7 +130,7 @@ func (c *call) relayAway(a *action.Relay) event.Event {
 	c.beginRelay(a)
 	need := a.Need
 	to.stream.SetPatience(func(silentS float64) float64 {
-		return need.PeerSilenceS(c.rt.Clock.NowS()-silentS, int(to.contextTokens.Load()))
+		return c.rt.peerPatienceS(need, silentS, int(to.contextTokens.Load()))
 	})
 	failure := to.follow()
 	switch {

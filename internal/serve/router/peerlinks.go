@@ -227,6 +227,7 @@ func (rt *Router) pingPeer(ctx context.Context, site *peerSite, link *peerLink) 
 		if err == nil && reply.Ready {
 			link.readyS = rt.Strain.AwakeS()
 			rt.core.Peers.PingAnswered(site.Peer.Name, link.router.HostPort, tripS)
+			rt.peersSilentS.Store(new(rt.core.Peers.AllSilentS()))
 			rt.metrics.peerTripS.WithLabelValues(site.Peer.Name).Set(tripS)
 		}
 		rt.reviewLinks(site)

@@ -96,12 +96,14 @@ type Router struct {
 	incarnation uint64
 	feed        Feed
 	classes     atomic.Pointer[fleet.Classes]
-	links       *gatelink.Client
-	metrics     *metrics
-	energy      *joules.Counter
-	memory      *memory
-	triage      strain.Triage
-	heartbeats  heartbeats
+	// peersSilentS is peers.Set.AllSilentS, for the goroutines that watch links. It is nil until a ping is answered.
+	peersSilentS atomic.Pointer[float64]
+	links        *gatelink.Client
+	metrics      *metrics
+	energy       *joules.Counter
+	memory       *memory
+	triage       strain.Triage
+	heartbeats   heartbeats
 	// collecting has the stopping gates whose answers are being carried to other gates.
 	collecting sync.Map
 	// untold counts the answers whose new gate the key table has yet to record.

@@ -115,7 +115,7 @@ func (s *Sender) send(to *peers.Peer, sendingS float64, baggage *Baggage) {
 		Batch: j.Batch, Returning: j.Returning, Chain: j.Chain, Traits: j.Traits, Conversation: j.Conversation, Tenant: j.Tenant,
 		KnownTokens: j.Cached.Tokens,
 	}}
-	s.asked.Need.Profile, s.asked.Need.Overloaded, s.asked.Need.Peers = j.Site.PoolProfile(j.Pool()), baggage.Overloaded, s.peers
+	s.asked.Need.Profile, s.asked.Need.Overloaded = j.Site.PoolProfile(j.Pool()), baggage.Overloaded
 	f := &s.asked.Forward
 	s.stateTerms(f)
 	f.WaitedS = j.TokenlessS() - j.NetworkS() + to.RoundTripS() // the peer allows for its own gates

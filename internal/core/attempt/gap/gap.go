@@ -41,8 +41,6 @@ type Need struct {
 	HandedOver bool
 	// Lasts is set if the stream comes from a peer, and its answer may well go on for minutes.
 	Lasts bool
-	// Peers is set for any stream from a peer. Its AllSilent says that several links are silent together, which no lost packet explains.
-	Peers interface{ AllSilent() bool }
 }
 
 // S is the need of a stream whose link fell silent at silentFromS. contextTokens is 0 until the stream's first token, and
@@ -77,14 +75,15 @@ func (n Need) RestartS(contextTokens int) float64 {
 }
 
 // PeerSilenceS is how long a stream from a peer waits for its silent link. contextTokens is 0 until the stream's first token.
-func (n Need) PeerSilenceS(silentFromS float64, contextTokens int) float64 {
+// allSilent says that the links to several peers are silent together, which no lost packet explains.
+func (n Need) PeerSilenceS(silentFromS float64, contextTokens int, allSilent bool) float64 {
 	// All of a link's answers move at once. Each waits for a share of the time that it can spare, so that the longest find room first.
 	// One that is too long for the gap has only a cache or the link's return to hope for. It outlasts a packet that is lost twice.
 	// But if all answers are about to come home, it needs an empty instance before they have taken every one.
 	const spareShare, tooLongS = 0.34, 0.7
 	needS := n.S(silentFromS, contextTokens)
 	switch spareS := fleet.RecoveryGapS - needS; {
-	case needS == 0 && (n.Peers == nil || !n.Peers.AllSilent()):
+	case needS == 0 && !allSilent:
 		return tooLongS
 	case needS == 0, spareS < wire.UrgentPeerSilenceS:
 		return wire.UrgentPeerSilenceS

@@ -3,7 +3,7 @@
 package peers
 
 import (
-	"sync/atomic"
+	"math"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt/job"
 	"github.com/ebbgate/ebbgate/internal/core/attempt/local"
@@ -24,8 +24,8 @@ type Set struct {
 	arrivals, unserved []report.Arrivals
 	// resumable counts the answers that their clients could take to another site.
 	resumable map[censusKey]int
-	// allSilentS has the bits of the time, on the awake clock, from which AllSilent holds unless another ping is answered. It is 0 for never.
-	allSilentS atomic.Uint64
+	// allSilentS is AllSilentS's.
+	allSilentS float64
 }
 
 // Peer is a router's view of one other site. It stays the same value for as long as the site is trusted.
@@ -44,7 +44,9 @@ type Peer struct {
 }
 
 // New returns a set with no peers.
-func New(site *local.Site) *Set { return &Set{site: site, resumable: map[censusKey]int{}} }
+func New(site *local.Site) *Set {
+	return &Set{site: site, resumable: map[censusKey]int{}, allSilentS: math.Inf(1)}
+}
 
 // Trust gives the router's own site, and the others that it trusts. A link is down until one of its pings is answered.
 func (s *Set) Trust(here fleet.Location, others []fleet.Location) {

@@ -69,9 +69,9 @@ func (s *Set) PingAnswered(site, address string, roundTripS float64) {
 	p.tripsS = append(slices.Delete(p.tripsS, 0, max(len(p.tripsS)+1-roundTripPings, 0)), roundTripS)
 	leastS := slices.Min(p.tripsS)
 	p.up, p.heardS, p.link.RoundTripS = true, s.site.Senses.AwakeS(), float32(leastS)
-	s.allSilentS.Store(0)
+	s.allSilentS = math.Inf(1)
 	if slices.ContainsFunc(s.all, func(other *Peer) bool { return other != p && other.up }) {
-		s.allSilentS.Store(math.Float64bits(p.heardS + s.site.SiteS(quietS)))
+		s.allSilentS = p.heardS + s.site.SiteS(quietS)
 	}
 	link := p.hear(address)
 	// A router that is short of CPU may have caused the stall itself.
@@ -80,11 +80,9 @@ func (s *Set) PingAnswered(site, address string, roundTripS float64) {
 	}
 }
 
-// AllSilent reports whether the links to two or more peers have fallen silent together, and no other is left. Any goroutine may call it.
-func (s *Set) AllSilent() bool {
-	fromS := math.Float64frombits(s.allSilentS.Load())
-	return fromS != 0 && s.site.Senses.AwakeS() > fromS
-}
+// AllSilentS is the time, on the awake clock, after which two or more peers have fallen silent together, and no other is left.
+// Each ping that is answered puts it off. It is infinite while only one peer is linked.
+func (s *Set) AllSilentS() float64 { return s.allSilentS }
 
 // hear returns the link that has just answered, and forgets those to routers that have long been gone.
 func (p *pings) hear(address string) *routerLink {
