@@ -9,7 +9,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
-	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
 
@@ -88,23 +87,4 @@ func TestALostSitesLongestAnswersAskForRoomFirst(t *testing.T) {
 	short, long := s.resumeFromAfar("a", 100), s.resumeFromAfar("a", 2000)
 	assert.Equal(t, []state{pausing, proposing}, []state{short.State, long.State})
 	assert.Less(t, short.Wait.LeastS, 0.1)
-}
-
-func TestALostSitesAnswersGoOnToOtherPeersIfTheyHaveTheTime(t *testing.T) {
-	destination := func(alias string, waitedS float64) string {
-		s := newSender()
-		s.Peers.HeardCensus(east.Site, wire.Census{"there": 1})
-		s.nowS += noticedS
-		s.Peers.LinkUp(west.Site, peerTripS)
-		s.sendAway(0, plan.Lease{Site: west.Site, ForS: 4, Allowance: ample})
-		r := &request{Spec: anywhere}
-		r.Class, r.Key, r.KeyAlias, r.Repeated, r.WaitedS = &fleet.DefaultClasses()[0], wire.Key{1}.WithPrivate(true), alias, true, waitedS
-		if r.Begin(s.nowS, s.Router, event.Progress{Model: &big, Tokens: 5}); r.State == pausing {
-			r.Woke(s.nowS)
-		}
-		return r.Site()
-	}
-	assert.Equal(t, west.Site, destination("there", noticedS))
-	assert.Empty(t, destination("there", 2.6), "a round trip could make it late")
-	assert.Empty(t, destination("nowhere", noticedS), "nothing bears it out")
 }

@@ -35,8 +35,6 @@ func (s *Sender) ByPlan() *peers.Peer {
 	j, leave, away := s.job, s.leave, s.away()
 	s.leave = never
 	switch {
-	case leave == ifNew && j.Resumed && j.Standing() >= job.Committed && s.peers.JustLostAny():
-		return s.forLostSite(away)
 	case !away.Sends(), leave == never:
 		return nil
 	case leave == ifNew && (j.Accepted() || j.ClaimsEarlierTry()):
@@ -48,18 +46,6 @@ func (s *Sender) ByPlan() *peers.Peer {
 		return chosen
 	}
 	return s.byShare(away.Nearby, true)
-}
-
-// forLostSite returns the peer for an answer whose client has come from a lost site, or nil. Those clients all go to the nearest sites,
-// where their answers would take every instance. So those that have the time go on to the reserves of other areas.
-func (s *Sender) forLostSite(away *plan.Away) *peers.Peer {
-	const leastSpareS = 0.5
-	j := s.job
-	if away == nil || !j.Begun() || j.Progress.Model.Pool != j.Pool() || j.SpareS(*j.Progress.Model) < leastSpareS {
-		return nil
-	}
-	chosen, _ := s.choose(away)
-	return chosen
 }
 
 // byShare returns a peer if the request is among the share that is to leave.
