@@ -4,8 +4,8 @@ package forecast
 // keep instances awake beyond the allocation. See journal/contexts-beside-lanes.md.
 
 // closedHomeShare of the instances that run a tied turn are closed, or have been opened in place of one that is still draining.
-// It is fitted to drills, in which it was from 0.2 to 0.35.
-const closedHomeShare = 0.25
+// In drills it was from 0.15 to 0.35. An offer must err low, so this is the most.
+const closedHomeShare = 0.35
 
 // readApart is how many long contexts a pool with lanes is reading at a time, each on an instance that it has woken.
 func (p *Pool) readApart() float64 {
