@@ -141,13 +141,21 @@ func (e *Estimator) Read(nowS, kw float64) {
 			return
 		}
 	}
-	if state != OK && state != Frozen {
+	if state != OK && state != Frozen && !e.mayBeBurst(state) {
 		m.Aside, m.AsideKW, m.AsideForS = state, kw, incidentS
 	}
 	e.dropLoneReading(state)
 	e.keepRebuiltFloors()
 	e.tallyUnconfirmed()
 	m.State, e.verdict = state, e.verdictOf(state)
+}
+
+// mayBeBurst reports whether a lone suspect reading is within what one machine's work can add or drop. The history has one
+// entry a second, so it misses shorter bursts, and at a small site one instance's is wider than the band. Such a reading
+// is not used, but says nothing against the meter. Call it before the meter's state is replaced.
+func (e *Estimator) mayBeBurst(next State) bool {
+	machineKW := numeric.Ratio(e.rosterSize.MostWorkW/1000, float64(len(e.machines)))
+	return next == Suspect && e.Meter.State == OK && math.Abs(e.Meter.Jump.MissKW) < machineKW
 }
 
 // judgeRepeat allows for a coarse meter on a quiet site, which repeats too, but seldom for much longer than it has before.
