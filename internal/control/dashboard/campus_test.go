@@ -36,10 +36,11 @@ const (
 
 // campus is a bad day at 12,000 machines: half of them rest, and every feed has a standing limit and a ceiling, a fifth of which are passed.
 func campus() (*loop.Account, Picture) {
+	unstreamed := planner.Latency{Class: "large", AnswersPerS: 5, FirstTokenTargetS: 1, PerTokenP50Ms: 16, PerTokenP99Ms: 20, PerTokenTargetMs: 50}
 	account := &loop.Account{LiveRouters: 400, DeadGates: []string{}, DeadRouters: []string{}, Status: planner.Status{
 		State: planner.Normal, PowerKW: 80_000, BaselineKW: 80_000, AvailableKW: 14_000, CommitmentKW: 11_000,
 		OldPlan: []string{}, Forecast: []planner.ForecastPoint{}, Rest: &rest.Status{Reserves: []rest.PoolStatus{}, SavedKW: 21_000},
-		Service: planner.Service{RefusedPerS: map[string]float64{}, Latency: []planner.Latency{}},
+		Service: planner.Service{RefusedPerS: map[string]float64{}, Latency: []planner.Latency{unstreamed}},
 		Pools:   []planner.PoolStatus{{Pool: fleet.Large}, {Pool: fleet.Small}},
 	}}
 	picture := Picture{ClockScale: 1, History: aDay()}
@@ -144,6 +145,7 @@ func TestThePageStaysSmallAtACampus(t *testing.T) {
 	}
 
 	sees("#rests", `(?s)Off\s+5,999\s+gpu-06000, .* and 5,995 more\s+Stuck\s+1\s+gpu-11000 \(<img src=x`)
+	sees(".class", `First token\s+not timed; target 1,000\+ ms\s+Each token\s+16 · 20 of 50 ms`)
 	sees("#nodes", "6,000 up, 6,000 resting")
 	sees("#feed-rows", `^row-4\s.*over by 3.0 kW`) // A feed that is over its ceiling comes first.
 	assert.True(t, page.MustEval(`() => [...document.querySelectorAll("canvas")].every((map) =>

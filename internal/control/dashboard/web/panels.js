@@ -176,7 +176,9 @@ function gauge(label, medianMs, tailMs, targetMs, late, more) {
   const bar = make("div", `bar ${tone}`, make("i", "tail"), make("i", ""));
   setWidth(bar.firstElementChild, tailMs / targetMs);
   setWidth(bar.lastElementChild, medianMs / targetMs);
-  return [row(label, `${figure(medianMs)} · ${figure(tailMs)} of ${figure(targetMs)}${more} ms`), bar];
+  // Status gives 0 if nothing was timed, and an answer that is not streamed has no first token to time.
+  const times = tailMs > 0 ? `${figure(medianMs)} · ${figure(tailMs)} of` : "not timed; target";
+  return [row(label, `${times} ${figure(targetMs)}${more} ms`), bar];
 }
 
 /** @param {Status} status */
