@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -92,13 +93,13 @@ func TestASlowCutIsExplainedThroughAChangeOfLeader(t *testing.T) {
 	b.click(`[data-id="deep"] .timeline`)
 	b.sees("#timeline-body", `(?s)Durable.*Planned by `+leader.Name+`.*On the gates\s+2 of 2.*Still busy.*client.*essay-\d`)
 	leader.Kill()
-	b.sees("#timeline-body", `(?s)Planned by `+leader.Name+`.*took over.*Whose answers held it back.*client.*Still busy.*tokens in .*essay-\d`)
+	b.sees("#timeline-body", `(?s)Planned by `+leader.Name+`.*took over.*What held it back.*the key client.*Still busy.*tokens in .*essay-\d`)
 	b.capture("timeline")
 
 	got, err := operator.Timeline(t.Context(), "deep")
 	require.NoError(t, err)
-	require.NotEmpty(t, got.HeldBy)
-	assert.Equal(t, "client", got.HeldBy[0].APIKey)
+	assert.True(t, slices.ContainsFunc(got.HeldBy, func(share timeline.Share) bool { return share.APIKey == "client" }), got.HeldBy)
+	assert.Regexp(t, `Held by +the machine `+slow.Gate.Name+`: its steps, \d\.\d times`, operate(t, cluster, "report", "deep"))
 	assert.Regexp(t, `(?s)Still busy +large/\d on gate-\d, after .* of the key client, \d+ tokens in .*request essay-\d.*Held by +the key client`,
 		operate(t, cluster, "report", "deep"))
 }

@@ -44,8 +44,19 @@ func printTimeline(w io.Writer, t *timeline.Timeline) {
 		printFact(w, "  Still busy", "%s on %s, after %s%s", busy.Instance, busy.Machine, formatSpan(&busy.AtS), describeHeld(busy))
 	}
 	for _, share := range t.HeldBy {
-		printFact(w, "  Held by", "the key %s: its answers, of up to %d tokens, kept %d of the closed instances busy past %.0f s, for %.0f s more in all",
-			share.APIKey, share.Tokens, share.Instances, forecast.DeadlineS, share.OverS)
+		printFact(w, "  Held by", "%s kept %d of the closed instances busy past %.0f s, for %.1f s more in all",
+			describeShare(share), share.Instances, forecast.DeadlineS, share.OverS)
+	}
+}
+
+func describeShare(share timeline.Share) string {
+	switch {
+	case share.Machine == "":
+		return fmt.Sprintf("the key %s: its answers, of up to %d tokens,", share.APIKey, share.Tokens)
+	case share.Slowdown > 0:
+		return fmt.Sprintf("the machine %s: its steps, %.1f times as long as its profile says,", share.Machine, share.Slowdown)
+	default:
+		return fmt.Sprintf("the machine %s: answers that it took after the cut began", share.Machine)
 	}
 }
 
@@ -59,7 +70,7 @@ func describeHeld(held timeline.Held) (text string) {
 			text += " of the key " + held.APIKey
 		}
 		text += fmt.Sprintf(", %d tokens in %.1f s", held.Tokens, held.AtS-*held.BeganS)
-		if *held.BeganS > 1 {
+		if *held.BeganS > timeline.LateS {
 			text += fmt.Sprintf(", begun %.0f s into the cut", *held.BeganS)
 		}
 		if held.RequestID != "" {

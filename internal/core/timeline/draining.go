@@ -28,8 +28,8 @@ type draining struct {
 	// Busy are closed and have work, and Emptied have been counted.
 	Busy, Emptied slots
 	Pools         map[fleet.Pool]*drained
-	// Shares are those of the instances that are empty.
-	Shares shares
+	// Blame is that for the instances that are empty.
+	Blame blame
 
 	// holders has the answers that gates last named. A new leader hears them again.
 	holders map[plan.Slot]Held
@@ -126,7 +126,7 @@ func (d *draining) hear(heardS float64, gate *report.Gate) {
 		case len(instance.Running) == 0 && instance.Up:
 			d.Busy.flip(slot)
 			d.Emptied.flip(slot)
-			d.Shares = d.Shares.with(pool.add(heldOf(heardS, member, at, instance)))
+			d.Blame = d.Blame.with(pool.add(heldOf(heardS, member, at, instance)))
 		case instance.Holder != nil:
 			d.holders[slot] = heldOf(heardS, member, at, instance)
 		}
@@ -179,19 +179,19 @@ func (d *draining) describe(t *Timeline, ageS float64) {
 		t.Closed[name] = Closed{Progress: progressOf(done+pool.Busy, done, nthS), Reopened: pool.Reopened, Last: slices.Clone(pool.Last[:named])}
 	}
 	t.Busy = nil
-	keys := slices.Clone(d.Shares)
+	blamed := blame{slices.Clone(d.Blame.Keys), slices.Clone(d.Blame.Machines)}
 	for slot, held := range d.holders {
 		if !d.Busy.has(slot) {
 			delete(d.holders, slot)
 			continue
 		}
-		keys = keys.with(held)
+		blamed = blamed.with(held)
 		if len(t.Busy) < mostBusy || oldestFirst(held, t.Busy[mostBusy-1]) < 0 {
 			at, _ := slices.BinarySearchFunc(t.Busy, held, oldestFirst)
 			t.Busy = slices.Insert(t.Busy[:min(len(t.Busy), mostBusy-1)], at, held)
 		}
 	}
-	t.HeldBy = keys.largest()
+	t.HeldBy = blamed.largest()
 }
 
 func oldestFirst(a, b Held) int {

@@ -29,7 +29,7 @@ type Timeline struct {
 	// FollowedS is when those instances were last looked at. Busy names some that still had work then, the oldest answer first.
 	FollowedS float64 `json:"followed_s"`
 	Busy      []Held  `json:"busy,omitempty"`
-	// HeldBy has the API keys whose answers kept closed instances busy for longest past a cut's deadline.
+	// HeldBy has the API keys and machines that kept closed instances busy for longest past a cut's deadline.
 	HeldBy []Share `json:"held_by,omitempty"`
 	// Takeovers are the first few changes of the planning controller while it was in force.
 	Takeovers []Takeover `json:"takeovers,omitempty"`
@@ -103,13 +103,16 @@ type Held struct {
 	BeganS    *float64 `json:"answer_began_s,omitempty" cbor:"9,keyasint,omitempty"`
 }
 
-// Share is an API key's part in a slow cut: the closed instances that its answers held past the deadline, and the sum of
-// their seconds past it. Tokens is the length of the longest of those answers.
+// Share is an API key's or a machine's part in a slow cut: the closed instances that it held past the deadline, and the sum of
+// their seconds that are put down to it. Tokens is the length of the longest of their answers. A machine with no Slowdown is
+// named for answers that it took in the cut.
 type Share struct {
-	APIKey    string  `json:"api_key" cbor:"1,keyasint,omitempty"`
+	APIKey    string  `json:"api_key,omitempty" cbor:"1,keyasint,omitempty"`
 	Instances int     `json:"instances" cbor:"2,keyasint,omitempty"`
 	OverS     float64 `json:"over_s" cbor:"3,keyasint,omitempty"`
 	Tokens    int     `json:"longest_answer_tokens" cbor:"4,keyasint,omitempty"`
+	Machine   string  `json:"machine,omitempty" cbor:"5,keyasint,omitempty"`
+	Slowdown  float32 `json:"slowdown,omitempty" cbor:"6,keyasint,omitempty"`
 }
 
 // progressOf takes the time at which the nth was done, counted from 1.

@@ -57,7 +57,7 @@ func (s *site) empty(gate int, atS float64) {
 // held reports an instance with so many answers, the oldest of which is a key's and began 50 s before noon.
 func (s *site) held(gate int, atS float64, key string, answers int) {
 	holder := &report.Holder{APIKey: key, RequestID: fmt.Sprintf("req_%026d", gate), Tokens: uint32(10 * atS), AgeS: float32(atS) - 50}
-	s.Gate(atS, &report.Gate{Name: gateName(gate), Instances: []report.Instance{{Up: true, Running: make([]report.Answer, answers), Slowdown: 2, Holder: holder}}})
+	s.Gate(atS, &report.Gate{Name: gateName(gate), Instances: []report.Instance{{Up: true, Running: make([]report.Answer, answers), Slowdown: 1.25, Holder: holder}}})
 }
 
 func (s *site) handOver(t *testing.T) (bytes int) {
@@ -152,21 +152,42 @@ func TestATimelineSaysWhoseAnswersHeldACut(t *testing.T) {
 	s.plan(140)
 
 	got := s.Timeline("cut", 1)
-	assert.Equal(t, []Share{{"essays", 2, 25, 1300}, {"chat", 2, 10, 1180}}, got.HeldBy)
-	assert.Equal(t, []Held{{"gate-4", "engine", 30, 3, 2, "essays", "req_00000000000000000000000004", 1300, new(-50.0)}}, got.Busy)
+	assert.Equal(t, []Share{{"essays", 2, 25, 1300, "", 0}, {"chat", 2, 10, 1180, "", 0}}, got.HeldBy)
+	assert.Equal(t, []Held{{"gate-4", "engine", 30, 3, 1.25, "essays", "req_00000000000000000000000004", 1300, new(-50.0)}}, got.Busy)
 	assert.Equal(t, "chat", got.Closed["large"].Last[0].APIKey)
 	assert.InDelta(t, 31, got.FollowedS, 0)
 }
 
+func TestAKeyIsNotBlamedForASlowMachineOrALateStart(t *testing.T) {
+	key := func(overS float64) Share { return Share{APIKey: "dune", Instances: 1, OverS: overS} }
+	machine := func(overS float64, slowdown float32) Share {
+		return Share{Machine: "gate-4", Instances: 1, OverS: overS, Slowdown: slowdown}
+	}
+	for name, c := range map[string]struct {
+		beganS, emptyS float64
+		slowdown       float32
+		want           []Share
+	}{
+		"on time":                         {-1, 9, 2, nil},
+		"a long answer":                   {-1, 60, 1.1, []Share{key(50)}},
+		"a slow machine":                  {-1, 12, 2, []Share{machine(2, 2)}},
+		"a long answer on a slow machine": {-1, 60, 2, []Share{machine(30, 2), key(20)}},
+		"begun in the cut":                {10, 16, 1, []Share{machine(6, 0)}},
+	} {
+		held := Held{Machine: "gate-4", APIKey: "dune", BeganS: &c.beganS, AtS: c.emptyS, Slowdown: c.slowdown}
+		assert.Equal(t, c.want, blame{}.with(held).largest(), name)
+	}
+}
+
 func TestManySmallTenantsDoNotHideALargeOne(t *testing.T) {
-	var counted shares
+	var counted blame
 	for i := range 1000 {
 		counted = counted.with(Held{APIKey: fmt.Sprint("tenant-", i), AtS: 11})
 		if i >= 500 && i%100 == 0 {
 			counted = counted.with(Held{APIKey: "essays", AtS: 70})
 		}
 	}
-	assert.Len(t, counted, mostShares)
+	assert.Len(t, counted.Keys, mostShares)
 	assert.Equal(t, Share{APIKey: "essays", Instances: 5, OverS: 300}, counted.largest()[0])
 }
 

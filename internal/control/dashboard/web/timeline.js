@@ -86,18 +86,19 @@ function heldTable(title, when, instances) {
 function describe(timeline) {
   const last = Object.values(timeline.closed ?? {}).flatMap((closed) => closed.last ?? []);
   /** @param {Share} share */
-  const blame = ({ api_key, instances, over_s, longest_answer_tokens }) => [
-    cell(api_key),
+  const blame = ({ api_key, machine, slowdown, instances, over_s, longest_answer_tokens }) => [
+    cell(machine ?? `the key ${api_key}`),
+    cell(slowdown ? `steps ${figure(slowdown, 1)}× as long` : machine ? "answers begun in the cut" : "long answers"),
     ...[figure(instances), after(over_s), `${figure(longest_answer_tokens)} tokens`].map((text) => cell(text)),
   ];
-  const keys = table(
-    ["API key", "Closed instances", `Their time past ${deadlineS} s`, "Longest answer"],
+  const shares = table(
+    ["Key or machine", "Cause", "Closed instances", `Their time past ${deadlineS} s`, "Longest answer"],
     (timeline.held_by ?? []).map(blame),
   );
   return [
     make("p", "quiet", `Times count from ${utc(timeline.from)}. Closed instances were last looked at after ${after(timeline.followed_s)}.`),
     phases(timeline),
-    ...(timeline.held_by ? [make("h3", "", "Whose answers held it back"), keys] : []),
+    ...(timeline.held_by ? [make("h3", "", "What held it back"), shares] : []),
     ...heldTable("Still busy", "As of", timeline.busy ?? []),
     ...heldTable("Last to be empty", "Empty after", last.sort((a, b) => b.at_s - a.at_s).slice(0, 5)),
     make("p", "quiet", "Step time is against the engine's profile. A closed instance draws power until its last answer ends."),

@@ -214,7 +214,9 @@ interface Held {
 
 /** timeline.Share */
 interface Share {
-  api_key: string;
+  api_key?: string;
+  machine?: string;
+  slowdown?: number;
   instances: number;
   over_s: number;
   longest_answer_tokens: number;
