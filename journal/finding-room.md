@@ -26,7 +26,7 @@ What is missed, and what it costs:
 
 - **At the whole offer a request asks more than 2.5 gates while the faults last:** 2.99 and 2.81, in 1.23 and 1.27 round trips. A short prompt needs 1.5 in the large pool, and 5.5 in the small one. All waiting work is held by then, so the planner has no power left to buy room with.
 - **Five requests were late in the first of those runs,** and none in the second. They were sent in the last 40 ms before a delay of 500 ms began, so they were probably committed to machines that it then struck.
-- **On the built-in traffic of `faults/slow-search` the whole offer is not firm.** At half size four seeds held 97.6 to 97.8% of it, where 0.7.0 held 93%. With no faults the first seed held 97.9%, and searches were short in every run. So that offer is too high (FS14), and the cause is not traced.
+- **On the built-in traffic of `faults/slow-search` the whole offer is not firm.** At half size four seeds held 97.6 to 97.8% of it, where 0.7.0 held 93%. With no faults the first seed held 97.9%, and searches were short in every run. So that offer is too high (FS14). [The cause](contexts-beside-lanes.md) has since been mended.
 - **In an impossible cut Larkspur asks 6.5 gates in 1.55 round trips,** where it asked 4.4 in as many. That and its deepest cut were measured while rounds still doubled.
 - **Larkspur's cut is as before, and its drill is slower.** At full size on an idle host, with an impossible command on seeds 901 to 903, 8e4e7d50 offered 1,589, 1,639 and 1,635 kW, and 0.7.0 offered 1,605, 1,577 and 1,595. They cut 1,519 to 1,545 and 1,460 to 1,517 at 10 s. The drills took 40, 49 and 66 s, against 34, 33 and 39, with every change of 0.8.0 in them.
 - **A short request takes a little more CPU.** In `bench/relay` at 500 a second, on a busy host, five alternating pairs gave 2 to 11% more, and one pair at 1,000 a second gave 20% less. Other changes are in those figures too. In the router's profile, finding room went from 17 to 20%.

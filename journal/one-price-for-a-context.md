@@ -106,7 +106,7 @@ On the busiest mix, 3 to 6 prompts of over 60,000 tokens were refused in the fir
 | Tier, 1,300 from 300 s | 40 to 180 | As in the trial. Long turns are already near 1.5 times as long |
 | No tier, at 0.3 | 110 on offer, and 10 to 40 in the rest | The pool draws about 190 kW less than the rival. The model has the rival read a third more than we do, and it reads half more. At 0.7 of the load the pool cannot even reach the model, since between cuts only short requests fill a vacancy. Neither was pushed, for fear of a padded baseline on other mixes |
 | Peers, 1,100 on offer | 50 to 90 | The error of 4% that is allowed for a fall. Both seeds were firm for over 1,200 |
-| A firm offer beside chat | 2% on `faults/slow-search --scale 0.5` | Its whole offer of about 790 kW held 97.6% on three seeds, and was short before its faults began. With keepers and rounds (`80341218`) two seeds were firm, and 26 kW deeper. The pool is under the share at which lanes are given up, so I suspect the contexts that stay off its packed lanes, and keep instances awake that the forecast does not count. I did not rule out the later changes to the search |
+| A firm offer beside chat | None now | It was 2% too high on `faults/slow-search --scale 0.5`, for [the contexts beside its lanes](contexts-beside-lanes.md) |
 | Nobody late | One request in 3 runs of 6 with a tier | Not traced. In the trial it was a link's queue |
 | Honest status | 3 runs of 6 with no tier, all of a cut beyond reach | Those that I traced promised or claimed 10 to 20% too much in the first 10 s |
 | No prompt runs twice | One, in one run with no tier | Not traced |

@@ -17,7 +17,9 @@
 - The agents' scenarios are tested on one seed at a hundredth of their size. Only the cuts of `agents` and `agents/no-tier` are judged.
 - The test of `agents/rack-lost` allows any number of unavoidable gaps, if each is within 0.5 s of its context's reading. In 0.7.0 it allowed none.
 - `faults/slow-search` has one seed in the tests.
-- Golden runs pin what happens, and judge none of it. Three commands beyond their offers became slower to reach 90% in 0.8.0: `waiting-jobs` from 4.9 to 43.5 s, `busy-site` from 12.0 to 42.6, and `limits/standing` from 7.1 to 13.4. The first and last are no longer firm. Each is one seed, and none was traced.
+- Golden runs pin what happens, and judge none of it.
+- A site of 35 large instances with agents [cuts two or three instances less deeply](contexts-beside-lanes.md#three-golden-commands-that-had-slowed) than 0.7.0 did. At 260 instances there is no such gap.
+- A site that packs more loosely than forecast [learns that only in a cut](learning-the-floor.md), so its first offer is too high. That was about 10% on separate machines, where the loop has not run.
 - Since prices came in, the pin of `fleet-with-faults` has had needless waits at `east-1`, and mostly a few refusals at `west-1`. It had neither in 0.7.0.
 - Machines that wake to pad a baseline are not caught ahead of a ceiling, within 30 minutes of another cut, or beside any fault.
 - Under a site's ramp, the scorer lengthens a release by the cut that was asked, and not the one that was made. So after a cut beyond reach, it excuses waits for too long.
