@@ -51,9 +51,25 @@ The planner already follows each engine's step time over its profile's, but only
 The planner's own figure for the pool would not do: it follows the busy instances, and in a deep cut at a small site the slow one may be the only one.
 It is no warning, and health stays `healthy`. A host that is short of CPU makes any engine seem slow, and requests already avoid such a machine.
 
+## A check by an outside reader
+
+A model that had written none of this was given a running fleet of two sites, and the manual. One site had 12 large instances on 6 machines, at 5 requests a second. `gate-4` was slowed 2.2 times, and one key sent answers of 5,000 to 8,000 tokens, where the others sent 150 to 450.
+It named `gate-4` as the cause of a slow request in 15 s. For a cut of 15.5 kW with 9 on offer, it named in 2 minutes the cut's depth, `gate-4`, cooling's lag and the meter's delay. The long answers happened to be on the open instance and delayed nothing, so finding a guilty key was not checked.
+
+| What it found | Cause | Now |
+|---|---|---|
+| The report blamed running answers for 60 s, though draining ended at 11.4 s | We first blamed the report, which gave a spell the reason of its deepest period. But all 12 stored periods had that reason: the planner has none for cooling's lag. The cut had reached 14.5 kW at 60 s, and was still deepening | A spell has the reason that held longest, and the manual names cooling. The planner's reason is [still wrong](open-leads.md) |
+| `Held by` blamed a key for 367 tokens on the slow machine, and for an answer begun 10 s into a ceiling | All time past 10 s went to the last answer's key | The key has the time to empty over the slowdown, less 10 s, and only for an answer from before the cut. The machine has the rest |
+| The dashboard gave a first token of 0 ms | Unstreamed answers have none | It says "not timed" |
+| The manual's recipe for energy named the wrong files, and "idle" had two meanings | | Both are mended |
+| A true reading of 40.6 kW was `suspect`, and health `degraded` for minutes | The request log shows a tenth instance busy for 0.5 s, just when the meter sampled. The estimator's history has an entry a second, so it can miss that, and one instance's 1.2 kW is 3% of this site | A lone reading that is off by less than one machine's work is still not used, but leaves no warning |
+
+Dividing an answer's whole life by the slowdown would clear a very long answer on a slow machine, so only its time in the cut is divided.
+Keeping each second's extremes in the history would make the reading agree, but would change which readings steer a cut. It was not tried.
+
 ## What is left
 
 - A feed's ceiling has no timeline, and nor have a rest's phases.
 - If the leader is lost before its second plan, `durable_s` is lost too. The first plan's time bounds it.
 - Long answers on instances that stay open are not named, although they can keep more instances open.
-- An instance that is closed late counts from 10 s all the same. The report says when its answer began.
+- An instance that is closed late counts from 10 s all the same. The report says when its answer began, and names its machine, which may be sound.
