@@ -62,12 +62,7 @@ These are of the finished build, with prices, rooms and notices, on one seed. Th
 | 4,000 instances, with a router killed, an island, and 2% of machines killed and then paused | 1,000 | 76%, 69% | 2,237 | Yes | 0 |
 | The same | 4,000 | 76%, 69% | 2,217 | Yes | 0 |
 
-**The whole campus of agents has not been run, and would not end within an hour.** One unit took 107 CPU-seconds and 3.5 GB for those 360 s, and three took 378 and 9.5.
-So twelve, for the scenario's 1,505 s, need 6,300 to 7,700 s and over 38 GB. A site's drill is one goroutine, so 32 cores do not help.
-
-- Making reports is 27% of it, and `prefix.Cache.Crowding` alone 16%. Each machine's report is independent, so one phase's could be made in parallel, and taken in in order.
-- Advancing engines is 15%, and could be done for all machines at once before each phase.
-- With both, about 4,500 s are left. Ending at 960 s, five minutes after the last step, would make that 2,900. The whole scenario needs the site split among threads, as a fleet's sites are.
+[The whole campus of agents](a-campus-in-virtual-time.md) has an entry of its own.
 
 ## A changed roster
 
@@ -99,7 +94,37 @@ A larger entry would have broken that bound. So up to eight now follow each othe
 | 2,000 gates of 5 join 1,000 | 10.1, 10.9, 8.0 | **17.1, 17.1, 23.4** |
 
 The last row is worse. 3,000 stand-ins and their controllers need over four cores just to stay joined, and this release's take about a tenth more than 0.7.0's. Without the change to entries it took 12.0 and 20.4 s.
-**12,000 gates have not been run,** so the goals of 10 s, and of 0.2 s for a command, are not shown. The ledger now allows 5,400 gates a second. With 2,000 gates a command reached every node in 109 ms, and in 356 on 0.7.0, in one run each; nothing was changed for that.
+The ledger now allows 5,400 gates a second, and with cores enough that is what counts:
+
+| 12,000 gates and 480 routers, 10 relays, 32 cores; runs in turn | Joined, s | Command acknowledged, ms | On every node, ms |
+|---|---|---|---|
+| 0.7.0 | 21.8, 21.4; 29.4 on a host that stalled | 82, 54; 523 | 365, 287; 15,082 |
+| Beside those | **8.8, 8.4**; 18.4 on that host | 127, 179; 200 | 451, 432; 8,768 |
+| 0.7.0 again | 27.8, 22.0, 21.9 | 106, 84, 83 | 2,557, 330, 544 |
+| Beside those, with the two changes below | **10.2, 9.8, 9.0** | 220, 102, 86 | 631, 315, 311 |
+
+**Joining is at its goal of 10 s,** of which the ledger takes 3 to 4. The rest is the stand-ins' start, certificates and handshakes.
+
+**A command misses its 0.2 s.** With a command's first plan, a fifth of all gates were sent a whole plan, so that a restarted router can learn of the cut from any of them. That is 2,400 at a campus. Their turns now begin one plan later.
+The other change is [the plan on several cores](#reports-and-a-plan). We did not measure the two apart, and the runs vary by more than they gained.
+About 0.1 s passes before the plan is out: a quorum's disks, any plan under way, and a plan with every horizon. The other 0.2 s are 12,480 writes and reads on a machine that the stand-ins keep two thirds busy, and that stalls them for up to 0.26 s. Only separate machines can show what a site would take.
+
+## A drill of 12,000 real gates
+
+`ebbgate drill --hosts` could not have held that many:
+
+| Limit | At 12,000 | Now |
+|---|---|---|
+| Ports counted up over all hosts | 36,000, far into the range that the kernel hands out | They count on each host: 452 |
+| Every gate read an entry for every gate | A config of 5 MB, for 12,000 readers | A host's config has its own gates, 67 KB. Machine types would be the real way, but co-hosted simulators have different ports |
+| Each simulator had two connections to the meter, and sent it ten packets a second | 24,000 files, and 11 cores by a unit's 0.9 | Each host gathers its machines' power. With 75 stand-ins for hosts, the meter took 0.4 cores and 12,087 files |
+| No relays | 24 cores on three hosts, by a unit's 2 ms a second for each stream | The role `relay` |
+| Each host asked each waiting process twenty times a second | 6,000 connections a second on a host | It backs off |
+
+An idle gate and its simulator took 18 to 38 ms a second on a unit's hosts, tunnel included. So 150 fit on 8 cores, and the gates' hosts are 640 of [the 796 cores](../docs/campus.md#drills-at-this-size).
+
+We rehearsed 1,010 gates as 12 hosts on one busy machine, at a quarter of real speed. All were ready in 35 s and took 21 GB. None of 2,875 requests was refused, lost, doubled or late, a command was on every gate in 42 ms, and the next leader's plan in 322.
+Its cut was neither firm nor honest, nor was it in virtual time: it came at 20 s, while power still rose, and the controllers' baseline reached back before the start. True power stayed within 0.8% of virtual time's.
 
 ## An idle gate
 
@@ -122,33 +147,39 @@ One cost did grow with the site. A gate asked the kernel about every link ten ti
 
 ## Reports and a plan
 
-The goal is 60 ms for 50,000 instances with caches, 50 pools and 500 feeds. **It is missed by about three times, and nothing was changed for it.**
+The goal is 60 ms for 50,000 instances with caches, 50 pools and 500 feeds. **It takes 84 to 96, where it took 148 to 153.** No plan has changed.
 
 ```sh
-go run ./bench/controller --virtual --scenario bench/campus/caches.yaml --scale 40 --pool-sets 25 --feeds 500
+GOMAXPROCS=8 go run ./bench/controller --virtual --scenario bench/campus/caches.yaml --scale 40 --pool-sets 25 --feeds 500
 ```
 
-| CPU ms a period, on a busy host | Plan: mean, p99 | Reports | Both | Decoding, on other threads |
+| Ms a period on an EPYC, beside two drills; three runs in turn | Plan: mean | p99 | Reports | Decoding, on other threads |
 |---|---|---|---|---|
-| 0.7.0, two runs | 118, 265; 132, 301 | 32; 34 | 150; 166 | 80; 89 |
-| Now, beside each | 125, 246; 141, 322 | 36; 41 | 161; 182 | 83; 96 |
-| With no feeds | 54, 176 | 36 | 90 | 86 |
-| And two pools | 31, 75 | 34 | 65 | 92 |
+| Before, by one thread's CPU | 124, 120, 119 | 256, 269, 228 | 29, 28, 29 | 96, 94, 94 |
+| Now, by the clock | 66, 58, 64 | 160, 153, 184 | 30, 26, 29 | 114, 92, 102 |
 
-The first harness renumbered every report's classes, which a site with one config never does. That made reports look 25 ms dearer with many pools.
-We had meant to speed up the reports' path outside the planner, but nine tenths of the reports' time is inside `estimator.Gate`. Decoding is dearer, and is already spread over cores.
+The harness no longer counts its own renaming of gates among the reports. An earlier one renumbered every report's classes, which a site with one config never does, and so made them look 25 ms dearer.
 
-The plan, with what each part costs now by the profile. None of it is built, so the gains are bounds:
+| Part, by profiles scaled to those runs | Before, ms | Now | Change |
+|---|---|---|---|
+| `Allocator.Cap` | 37 | 5 | It sorted every instance's claim at each plan. It now sums each feed first, and ranks only the claims on feeds that could bind. If all 500 bind, only a quicker sort is gained, which we did not time |
+| `observeFeeds` | 16 | 9 | Feeds side by side. Summing what is steered on each is still one pass |
+| The forecast's drains | 16 | 5 | Pools side by side |
+| Rankings and routers' rooms | 10 | 4 | Pools side by side |
+| Status's limits | 5 | 0 | It copied all 500 limits for each feed |
+| `Allocator.Step` and the schedule | 16 | 20 | |
+| Reports | 29 | 29 | |
 
-| Part | ms | Change |
-|---|---|---|
-| `Allocator.Cap` | 44 | It sorts every instance's claim at each plan, though no feed is near its limit. Sum each feed's claims first, and rank only those on a feed that could bind |
-| `observeFeeds` | 17 | It visits each instance three times, in the order of feeds. Add up each machine's draw in the pool's own pass, and renew `survey` only with the roster |
-| The forecast's `drain` | 17 | It samples up to 4,096 instances of each pool, so 50 pools are sampled whole. Share one budget among them |
-| Reports | 36 | 45% is learning, which is by pool and could be done beside decoding. 13% is finding a gate by its name, which its seat's slot would spare |
-| The rest of a plan | 47 | Pools are independent until the allocator meets the limit |
+The shell lends the planner a `numeric.Parallel`, so decisions still have no locks, and a test compares a drill with it and without. Pools share their flows, and asking for a flow adds it. So a plan first checks that no answer would add one, and otherwise stays on one core.
+We had meant to share one budget of samples among the pools' drains. That would have changed forecasts, and cores made it needless.
 
-The first three would leave about 90 ms. So 60 by the clock also needs reports to be taken in on other threads.
+**What stands in the way** is about 30 ms, in parts that share state:
+
+- Reports are 29 ms. A quarter is the kinds' learner, which could run beside the rest. Flows are summed in the order of arrival, across pools, so any other split changes the last bits of every rate.
+- The ladder's options, 6 ms, and each pool's layout, 7, are independent but for their scratch space.
+- Four passes over all instances remain on one core, at 2 to 4 ms each: `observe`, `sumRanked`, the steered power and `capAbsent`.
+
+All of that would leave about 60. With two pools, sharing by pool gains at most half.
 
 ## Many sites
 
