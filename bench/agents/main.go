@@ -19,6 +19,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/ebbgate/ebbgate/internal/core/numeric" // DEBUG
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/rival"
@@ -37,15 +38,18 @@ var (
 	steps       = flag.String("steps", "3000", "the cuts that are commanded 0, 30 and 60 s after the call, in kW for a unit; or \"offer\" for all that is on offer")
 	callS       = flag.Float64("call", 600, "when the call comes")
 	holdS       = flag.Float64("hold", 120, "how long it lasts")
+	scaleBy     = flag.Float64("scale", 1, "multiplies a site's scenario")
 	seed        = flag.Uint64("seed", 1, "seed of the engines and the nodes")
 	cachesLostS = flag.Float64("caches-lost", 0, "when every cached context becomes useless, unseen")
 	verbose     = flag.Bool("v", false, "also print the cut over time, and each finding")
+	where       = flag.Bool("where", false, "also print where the large pool's time and power go")
 	traceS      = flag.Float64("trace", 0, "print status beside the true power, in the site's own kW, for so many seconds on each side of the call")
 	profile     = flag.String("cpuprofile", "", "a file for Go's profiler")
 )
 
 func main() {
 	flag.Parse()
+	defer dump() // DEBUG
 	if flag.NArg() != 1 {
 		log.Fatal("give one scenario file, after any flags")
 	}
@@ -94,13 +98,17 @@ func options(w *witness) virtual.Options {
 func playSite(path string) {
 	s, err := scenario.Load(path)
 	check(err)
-	w := &witness{}
+	s, err = s.Scaled(*scaleBy)
+	check(err)
+	w := newWitness()
 	scale := float64(s.Fleet.Large) / unitInstances
 	faults := s.Events[min(len(s.Events), 1):]
 	s.Seed, s.DurationS, s.Events = *seed, *callS+*holdS+1, append(commands(scale), faults...)
+	repeatCalls(s) // DEBUG
 	report, err := virtual.Run(context.Background(), s, options(w))
+	describeCalls(report, scale, w) // DEBUG
 	check(err)
-	fmt.Println(w.describe(report, scale), describeFindings(report.Violations, report.Misses))
+	fmt.Println(w.describe(report, scale), describeFindings(report.Violations, report.Misses), w.describeWhere(scale))
 }
 
 func playFleet(path string) {
@@ -108,7 +116,7 @@ func playFleet(path string) {
 	check(err)
 	sites, err := m.Scenarios()
 	check(err)
-	w, called := &witness{}, m.Sites[0].Name
+	w, called := newWitness(), m.Sites[0].Name
 	scale, faults := float64(sites[0].Fleet.Large)/unitInstances, m.Events[min(len(m.Events), 1):]
 	m.Seed, m.DurationS, m.Events = *seed, *callS+*holdS+1, nil
 	for _, event := range commands(scale) {
@@ -127,8 +135,8 @@ func playFleet(path string) {
 		fmt.Printf(" | %s %.0f>%.0f hits %.0f>%.0f", peer.Name, peer.BeforeKW/scale, peer.HighestKW/scale,
 			100*peer.Cache.Before.LongHitShare, 100*peer.Cache.During.LongHitShare)
 	}
-	fmt.Printf(" | away %d fleet late %d refused %d %s\n", report.Requests.SentAway, report.Requests.Late, report.Requests.Refused,
-		describeFindings(report.Violations, report.Misses))
+	fmt.Printf(" | away %d fleet late %d refused %d %s%s\n", report.Requests.SentAway, report.Requests.Late, report.Requests.Refused,
+		describeFindings(report.Violations, report.Misses), w.describeWhere(scale))
 }
 
 func describeFindings(violations, misses []score.Finding) (text string) {
@@ -159,6 +167,15 @@ type witness struct {
 	busyAtDeadline int
 	power          record.Power
 	tracedS        int
+	// ledger is nil without -where.
+	ledger *ledger
+}
+
+func newWitness() *witness {
+	if !*where {
+		return &witness{}
+	}
+	return &witness{ledger: &ledger{open: map[uint64]int{}}}
 }
 
 // phase is 0 in the second half of normal operation, 1 in the hold, and otherwise -1.
@@ -173,9 +190,15 @@ func phase(atS float64) int {
 }
 
 func (w *witness) Request(r record.Request) {
+	if w.ledger != nil {
+		w.ledger.requests = append(w.ledger.requests, r)
+	}
 	if target := record.LarkspurTargets()[r.Class]; *verbose && r.MayWaitS == 0 && r.PaceS > target.FirstTokenS(r.PromptTokens) {
 		fmt.Printf("\nLATE id %d sent %.2f prompt %d first %.2f pace %.2f", r.ID, r.SentS, r.PromptTokens, r.FirstS, r.PaceS)
 	}
+	if due := record.LarkspurTargets()[r.Class].FirstTokenS(r.PromptTokens); r.MayWaitS == 0 && r.PromptTokens > 20000 && r.PromptTokens < 55000 && r.FirstS > 0.4*due && loaded[r.ID] { // DEBUG
+		numeric.Count(r.SentS, fmt.Sprintf("share %.0f", math.Floor(10*r.FirstS/due)), 1) // DEBUG
+	} // DEBUG
 	if *verbose && r.Outcome == record.Refused {
 		fmt.Printf("\nREFUSED sent %.2f prompt %d after %.2f turn %v", r.SentS, r.PromptTokens, r.EndS-r.SentS, r.Turn)
 	}
@@ -185,8 +208,12 @@ func (w *witness) Request(r record.Request) {
 }
 
 func (w *witness) Engine(e record.Engine) {
+	loaded[e.RequestID] = 2*e.LoadedTokens > 20000 // DEBUG
 	if e.Pool != larkspur.Large || e.Site != "" {
 		return
+	}
+	if w.ledger != nil {
+		w.ledger.noteEngine(&e)
 	}
 	if w.running == nil {
 		w.running = map[record.Instance]int{}
@@ -200,6 +227,9 @@ func (w *witness) Engine(e record.Engine) {
 
 func (w *witness) Power(p record.Power) {
 	w.power = p
+	if w.ledger != nil {
+		w.ledger.power = append(w.ledger.power, p)
+	}
 	if at := phase(p.AtS); at >= 0 {
 		w.busy[at].add(float64(len(w.running)))
 	}
@@ -217,6 +247,13 @@ func (w *witness) Status(s record.Status) {
 	if phase(s.AtS) == 0 {
 		w.offerKW.add(s.AvailableKW)
 	}
+}
+
+func (w *witness) describeWhere(scale float64) string {
+	if w.ledger == nil {
+		return ""
+	}
+	return w.ledger.describe(scale)
 }
 
 func (w *witness) describe(r *score.Report, scale float64) string {

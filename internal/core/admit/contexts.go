@@ -2,6 +2,7 @@ package admit
 
 import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
@@ -46,7 +47,11 @@ func (a *Account) reportPrices(nowS float64, state *report.Instance) {
 		crowding += a.prefixes.caches[rank].Crowding(nowS, kvTokens) / float64(len(a.prefixes.caches))
 	}
 	state.Tied, state.Crowding = tied, float32(crowding)
-	state.ReadingS, state.SlackS = float32(a.observer.backlogS), float32(slackS-a.observer.backlogS)
+	riskS, _ := a.unreadRisks(0)
+	state.ReadingS, state.SlackS = float32(a.observer.backlogS), float32(slackS-a.observer.backlogS)-float32(kRisk)*riskS
+	if state.LoadingS = 0; a.observer.running == 0 && a.unprefilled > a.reservations {
+		state.LoadingS = float32(max(a.observer.loadingS, plan.PeriodS))
+	}
 }
 
 // lacksContext turns away a request that has come for a context which the engine no longer has, or would have to wait too long for.
@@ -60,3 +65,6 @@ func (a *Account) lacksContext(nowS float64, proposal *Proposal, candidate *Tick
 	}
 	return fleet.Admitted
 }
+
+var kRisk = numeric.Knob("RISK", 1)
+var kTrust = numeric.Knob("TRUST", 0)

@@ -166,3 +166,16 @@ func TestReportsHaveWhatAPriceNeeds(t *testing.T) {
 	r.Tokens(r.nowS+2.4, ticket, 1)
 	assert.Equal(t, report.Context{Tied: true, ArrivingTokens: 28_000}, r.Report(r.nowS+2.4).StartedContexts.Of(0))
 }
+
+func TestAReportHasTheSlackThatALoadKeepsAndSaysWhenNothingElseRuns(t *testing.T) {
+	r := newRig(plan.Open, 500)
+	ticket, _ := r.proposal(readElsewhere(1, 60_000, goodTier))
+	assert.Zero(t, r.Report(r.nowS).LoadingS, "it is only reserved")
+	r.Commit(r.nowS, ticket)
+	loading := r.Report(r.nowS)
+	assert.InDelta(t, 0.9, loading.LoadingS, 0.1)
+	assert.InDelta(t, 10-4.2, loading.SlackS, 0.3, "its target, less the reading if the load fails")
+	assert.Positive(t, r.Report(r.nowS+2).LoadingS, "it is overdue")
+	r.Tokens(r.nowS+2.1, ticket, 1)
+	assert.Zero(t, r.Report(r.nowS+2.1).LoadingS)
+}

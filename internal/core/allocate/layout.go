@@ -64,7 +64,7 @@ func (a *Allocator) layOut(p *forecast.Pool, commanded bool, roles []plan.Role) 
 		open(p.Instances[:max(p.Uncapped(), busy)], roles)
 		l.CalmS, l.Fill = 0, 1
 	}
-	result.Prices = a.prices(p, priced, uncut)
+	result.Prices = a.prices(p, s, priced, result.Lanes != nil)
 	l.Unaided = result.Lanes != nil && s.cohorts.filling == 0
 	result.Unaided = l.Unaided
 	l.Free = result.Steered() && uncut >= 1 && !l.Eased && !commanded

@@ -35,14 +35,19 @@ func (a *Allocator) layOutPriced(p *forecast.Pool, busy int, roles []plan.Role) 
 	}
 }
 
-// prices are a pool's terms, or nil if it has no long contexts. whole is set if it was laid out by layOutPriced.
-func (a *Allocator) prices(p *forecast.Pool, whole bool, uncut float64) *plan.Prices {
+// prices are a pool's terms, or nil if it has no long contexts. whole is set if it was laid out by layOutPriced, and laned if by a shape's lanes.
+var kPace = numeric.Knob("PACE", 0.9)
+
+func (a *Allocator) prices(p *forecast.Pool, s *shape, whole, laned bool) *plan.Prices {
 	if !p.HasContexts {
 		return nil
 	}
-	prices := &plan.Prices{ContextsOnly: !whole, Packing: float32(1 - uncut), Near: p.Near, Far: p.Far}
+	prices := &plan.Prices{ContextsOnly: !whole, Packing: float32(1 - s.uncut), Near: p.Near, Far: p.Far}
 	if whole {
 		prices.FillWorth = float32(a.Lanes[p.ID].FillWorth)
+	}
+	if laned && p.Gathers {
+		prices.GatheredStepS = float32(kPace * s.paceS[plan.Open])
 	}
 	return prices
 }

@@ -119,7 +119,7 @@ func (s sample) chooseSolos(p *forecast.Pool, sh *shape, loads *byLane[forecast.
 		givenBack[lane] = numeric.Ratio(sh.counts[lane], loads[lane].WorkS(&p.Profile))
 	}
 	prices := s.histogram(func(r *priced) (value, weight float64) {
-		if r.job.Home != plan.Out {
+		if r.job.Home != plan.Out && !r.job.Gathered {
 			return 0, 0
 		}
 		return sh.terms.SoloPrice(&r.Price), r.load.Requests * max(r.BusyS-givenBack[r.lane]*r.WorkS, 0)
@@ -134,7 +134,7 @@ func (s sample) chooseSolos(p *forecast.Pool, sh *shape, loads *byLane[forecast.
 	sh.terms.SoloBelow = float32(below)
 	found := min(numeric.Ratio(instances, trying), 1)
 	return func(r *priced) float64 {
-		if r.job.Home != plan.Out || sh.terms.SoloPrice(&r.Price) >= below {
+		if r.job.Home != plan.Out && !r.job.Gathered || sh.terms.SoloPrice(&r.Price) >= below {
 			return 0
 		}
 		return found

@@ -16,13 +16,17 @@ type Contexts struct {
 	// HasContexts is set while the pool has any. Priced is set while they are so much of its work that a deep cut
 	// gives up its lanes, and places every request by price.
 	HasContexts, Priced bool
-	Tied                Tied
+	// Gathers is set in a Priced pool whose tier lets its contexts move. Its turns then gather between cuts too.
+	Gathers bool
+	Tied    Tied
 	// Near and Far are plan.Prices'.
 	Near, Far plan.Fetch
 	// WaitedTokens hit the cache each second only because their turns waited for room at their homes.
 	WaitedTokens float64
 	// Crowding is the recent mean of its instances' plan.Room.Crowding.
 	Crowding float64
+	// Loading is the recent mean of how many have requests, but only wait for their contexts. Those draw no more than idle ones do.
+	Loading float64
 }
 
 // Tied describes a pool's tied turns. It is zero where a cache tier lets every context move.
@@ -35,7 +39,7 @@ type Tied struct {
 
 // pricedFill is the share of KV memory that a packed instance's answers use when each context takes about a sixth of it.
 // Two thirds is held, and a tenth of that by prompts that are being loaded or read.
-const pricedFill = 0.6
+var pricedFill = numeric.Knob("FILL", 0.63)
 
 // A plan opens an instance only after a tied turn has woken it, and meanwhile other work keeps another awake. So a priced pool has
 // strayShare more instances busy, for each that runs a tied turn, than its allocation.
@@ -153,4 +157,27 @@ func (p *Pool) blindMissTokens(readTokens, returnedTokens float64) float64 {
 	waitedTokens := (1 - float64(p.Far.Share)) * p.WaitedTokens
 	pushedTokens := unloadedShare * pushedShare * min(p.Crowding/fullCrowding, 1) * returnedTokens
 	return pushedTokens + waitedTokens/(1-min(numeric.Ratio(waitedTokens, readTokens), mostCascade))
+}
+
+var kSpare = numeric.Knob("SPARE", 1)
+
+// sparedW is how much less a pool that gathers draws by a cut's deadline than one that keeps all of its fewest instances at work from the start.
+// New work fills one instance after another, and each from among those that are still busy, so a later one is likelier to be stuck anyway.
+func (f *Forecaster) sparedW(p *Pool, a Allocation, h Horizon) float64 {
+	if h == Soon {
+		return p.Loading * p.WakeW()
+	}
+	if !p.Gathers || !a.Deepest {
+		return 0
+	}
+	drains, fewest := &f.drains[p.ID], float64(a.Busy[p.ID])
+	busyAt := func(h Horizon) float64 { return drains[h].of(drains[h].count).busy }
+	tokenS, steady := p.PaceWithin(p.SteadyLoad(a.Moves), p.PackedS()), p.SteadyLoad(a.Moves)
+	var filled, needless float64
+	for step := Horizon(1); step <= h; step++ {
+		more := fewest*numeric.Ratio(p.Coming(a.Moves, HorizonsS[step]/tokenS).KVReads, steady.KVReads) - filled
+		filled, needless = filled+more, needless+more*(1-numeric.Ratio(2*busyAt(h), busyAt(step-1)+busyAt(step)))
+	}
+	open := drains[h].of(a.Busy[p.ID])
+	return kSpare * max(fewest-max(open.busy+needless, fewest-(busyAt(h)-open.busy)), 0) * p.WakeW()
 }

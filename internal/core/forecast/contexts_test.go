@@ -34,3 +34,19 @@ func TestWithNoPlansTiedTurnsWakeClosedInstancesBesideTheOpenOnes(t *testing.T) 
 	assert.InDelta(t, 0, kw(0.3, false)-kw(0, false), wakeKW, "a plan opens their homes")
 	assert.InDelta(t, 0.3*(200-open), (kw(0.3, true)-kw(0, true))/wakeKW, 3)
 }
+
+func TestAPoolThatGathersKeepsFewerBusyByTheDeadlineButNoFewerThanAreStuck(t *testing.T) {
+	const stuck, ending = 20, 100
+	busyAt := func(gathers bool, aheadS float64) float64 {
+		e := forecasttest.Site(profiles.Larkspur, 200, 0)
+		p, long := e.Pools[forecasttest.Large], forecasttest.AddFlow(e, forecasttest.Fixed, 0, 15, 60_000, 1000)
+		long.Arriving.PrefillTokens, long.Arriving.Positions = 0, 0
+		forecasttest.Start(e, long, ending, 900)
+		forecasttest.Start(e, long, stuck, 10) // last in rank, so that a plan would not open them
+		p.HasContexts, p.Priced, p.Gathers = true, true, gathers
+		return ending + stuck + 1000*(forecaster(e).Deepest(forecast.Allocation{}).At(aheadS).Mean-e.Site.KW)/p.WakeW()
+	}
+	assert.Less(t, busyAt(true, forecast.DeadlineS), busyAt(false, forecast.DeadlineS)-5)
+	assert.Greater(t, busyAt(true, forecast.DeadlineS), float64(stuck))
+	assert.InDelta(t, busyAt(false, forecast.HeldForS), busyAt(true, forecast.HeldForS), 1)
+}

@@ -173,7 +173,7 @@ type Instance struct {
 	ChangedAtS float64
 	// Slowdown is its step time over its profile's, or 0 until it has been busy.
 	Slowdown float32
-	// ReadingS is the prompt work that it has yet to do. Its answers hardly advance until then.
+	// ReadingS is the prompt work that it has yet to do, with any time for which it only waits for loads. Its answers hardly advance until then.
 	ReadingS float32
 	Hardware *Hardware
 }
@@ -230,4 +230,6 @@ type Sampled struct {
 	ExtraSequences float32
 	// Home is the role of the instance that it returned to for its cached context, or Out if it went by its lane.
 	Home plan.Role
+	// Gathered is set for a long context in a pool that Gathers. It may run alone, but takes no room in a packed lane.
+	Gathered bool
 }

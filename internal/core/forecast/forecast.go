@@ -155,6 +155,7 @@ func (f *Forecaster) PoolW(p *Pool, a Allocation, h Horizon) Normal {
 	if h != Soon { // past errors correct that one
 		watts.Mean += p.tiedWakesW(&all, &awake, a, max(dr.horizonS, 0)) + p.straysW(a, all.busy-awake.busy, max(dr.horizonS, 0))
 	}
+	watts.Mean -= f.sparedW(p, a, h)
 	watts.Variance += past.factor() * p.noiseVariance(busy, a.Moves)
 	// Past errors come from workers' reports, which average away part of each burst. So they may add to that noise, but not take from it.
 	watts.Variance += max(1-past.factor(), 0) * math.Pow(p.workersBurstW(a.Moves), 2)

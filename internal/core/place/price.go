@@ -53,11 +53,16 @@ func (m *market) emptied() market {
 type quotes struct {
 	pool *pool
 	left []quote
+	// asked is the latest that was drawn.
+	asked     quote
+	gathering gathering
 }
 
 type quote struct {
 	*instance
 	joules float64
+	// alone is set if the price holds only while the instance is still empty.
+	alone bool
 }
 
 func (p *Placer) marketOf(nowS float64, pool *pool) *market {
@@ -105,12 +110,13 @@ func (s *Search) priced(nowS float64) bool {
 func (s *Search) cheapest(nowS float64) *instance {
 	q := &s.quotes
 	if q.pool != s.pool {
-		*q = quotes{s.pool, s.gatherQuotes(nowS, s.placer.marketOf(nowS, s.pool))}
+		m := s.placer.marketOf(nowS, s.pool)
+		*q = quotes{pool: s.pool, gathering: s.gatheringUnder(nowS, m.prices)}
+		q.left = s.gatherQuotes(nowS, m)
 	}
 	for len(q.left) > 0 {
-		next := q.left[0].instance
-		if q.left = q.left[1:]; s.usable(nowS, next) {
-			return next
+		if q.asked, q.left = q.left[0], q.left[1:]; s.usable(nowS, q.asked.instance) {
+			return q.asked.instance
 		}
 	}
 	return nil
@@ -121,7 +127,7 @@ func (s *Search) gatherQuotes(nowS float64, m *market) []quote {
 	gathered := make([]quote, 0, busyQuotes+vacantQuotes+emptyQuotes)
 	add := func(i *instance) {
 		if room := m.rooms.Of(i.slot); s.serves(i) && (i == home || s.mayFit(i, &room)) {
-			gathered = append(gathered, quote{i, s.joulesOn(nowS, i, &room, m.prices)})
+			gathered = append(gathered, quote{i, s.joulesOn(nowS, i, &room, m.prices), s.fillsVacancy(nowS, i, &room, m.prices)})
 		}
 	}
 	if home != nil {
@@ -142,8 +148,17 @@ func (s *Search) gatherQuotes(nowS float64, m *market) []quote {
 			}
 		}
 	}
-	draw(m.busy, busyQuotes)
-	draw(m.vacant, vacantQuotes)
+	if kDraws == 0 {
+		draw(m.busy, busyQuotes)
+	} else if count := len(m.busy); count > 0 {
+		from := p.random.IntN(count)
+		for at := 0; at < min(count, int(kDraws)) && len(gathered) < int(kWant); at++ {
+			if i := m.busy[(from+at)%count]; home == nil || i.gate != home.gate {
+				add(i)
+			}
+		}
+	}
+	draw(m.vacant, int(kVac))
 	draw(m.empty, emptyQuotes)
 	slices.SortStableFunc(gathered, func(a, b quote) int { return cmp.Compare(a.joules, b.joules) })
 	return gathered
@@ -152,7 +167,13 @@ func (s *Search) gatherQuotes(nowS float64, m *market) []quote {
 // mayFit spares a proposal to an instance that lacks the memory, or the slack to read the whole prompt. Gates keep that even for a load.
 func (s *Search) mayFit(i *instance, room *plan.Room) bool {
 	profile, tokens := &i.spec.Profile, float64(s.job.PromptTokens)
-	return room.LeftTokens == 0 || tokens < (1-room.HeldShare)*float64(profile.KVTokens) && profile.PrefillS(tokens) < room.SlackS
+	if kTrust > 0 && s.cachedTokens() > 0 && s.fetchOn(i).Share > 0.85 {
+		return room.LeftTokens == 0 || tokens < (kMem-room.HeldShare)*float64(profile.KVTokens) && room.SlackS > 0.7
+	}
+	if kShort > 0 && room.LeftTokens > 0 && tokens < kShort && room.Tokens.Known() && room.Tokens.Count() < tokens {
+		return false
+	}
+	return room.LeftTokens == 0 || tokens < (kMem-room.HeldShare)*float64(profile.KVTokens) && profile.PrefillS(tokens) < room.SlackS
 }
 
 // joulesOn is the energy that the request would add on an instance.
@@ -165,9 +186,27 @@ func (s *Search) joulesOn(nowS float64, i *instance, room *plan.Room, prices *pl
 		joules = s.moveJ(i, fetch)
 		readTokens, addedTokens = readTokens+(1-float64(fetch.Share))*cachedTokens, addedTokens+cachedTokens
 	}
+	joules += s.sharedLinkJ(nowS, i, prices)
 	stallJ := stallW * profile.PrefillS(readTokens) * room.HeldShare * float64(profile.KVTokens) / stalledTokens
 	pushJ := room.Crowding * prices.Near.J(profile, addedTokens)
-	return joules + stallJ + pushJ + s.answerJ(nowS, i, room, prices) + s.laterJ(i, room, prices)
+	if joules += kStall*stallJ + pushJ; s.quotes.gathering != notGathered {
+		return joules + s.gatheredJ(nowS, i, room, prices)
+	}
+	return joules + s.answerJ(nowS, i, room, prices) + s.laterJ(i, room, prices)
+}
+
+func (s *Search) sharedLinkJ(nowS float64, i *instance, prices *plan.Prices) (joules float64) {
+	tokens := int(s.job.PromptTokens)
+	if !s.context.keep || prices.Far.Share == 0 || prices.Far.LoadS(tokens+int(kTight*queueTokens)) < s.request.Class.FirstTokenS(tokens) {
+		return 0
+	}
+	rooms := s.placer.marketOf(nowS, s.pool).rooms
+	for _, other := range i.gate.instances {
+		if other != i {
+			joules += kLink * rooms.Of(other.slot).HeldShare
+		}
+	}
+	return joules
 }
 
 // laterJ is the part that is for the context's later turns, in a cut. They keep the instance awake unless other tied turns do, or else
@@ -190,14 +229,13 @@ func (s *Search) laterJ(i *instance, room *plan.Room, prices *plan.Prices) float
 func (s *Search) answerJ(nowS float64, i *instance, room *plan.Room, prices *plan.Prices) (joules float64) {
 	profile, answer, packing := &i.spec.Profile, &s.job.Answer, float64(prices.Packing)
 	awakeJ := awakeShare * plan.AwakeJ(profile, float64(answer.Tokens))
-	// Of two answers with exponential lengths, one outlasts the other by this share of its own length.
-	aloneShare := numeric.Ratio(float64(answer.Tokens), float64(answer.Tokens)+room.LeftTokens)
+	aloneShare := s.aloneShare(room)
 	moves := s.cachedTokens() > 0 && i != s.context.home
 	switch {
 	case s.cachedTokens() > 0 && !moves: // outside a cut, a home costs nothing to wake, as with any other router
 		joules = packing * awakeJ * aloneShare
 	case s.placer.role(nowS, i) == plan.Closed:
-		joules = awakeJ * aloneShare
+		joules = awakeJ * (aloneShare + packing*kClosed)
 	case room.LeftTokens > 0:
 		joules = packing * awakeJ * aloneShare
 	case !moves: // no context moves only to keep an instance awake
@@ -206,7 +244,12 @@ func (s *Search) answerJ(nowS float64, i *instance, room *plan.Room, prices *pla
 	// Outside the deepest cut, readiness counts too, and so does the time that the request and its neighbours lose to each other.
 	readyJ := readyShare * plan.AwakeJ(profile, float64(answer.PastTokens)) * aloneShare
 	delayJ := awakeJ * float64(s.placer.load(nowS, i)) / float64(plan.FullLoad)
-	return joules + (1-packing)*(readyJ+delayJ)
+	return joules + (1-packing)*(readyJ+delayJ) + packing*kDelay*delayJ
+}
+
+// aloneShare is the share of its own length by which the answer would outlast an instance's others, if lengths were exponential.
+func (s *Search) aloneShare(room *plan.Room) float64 {
+	return numeric.Ratio(float64(s.job.Answer.Tokens), float64(s.job.Answer.Tokens)+room.LeftTokens)
 }
 
 // cachedTokens is how much of the prompt its earlier turns have left at its home, in the pool that is being searched.
@@ -262,3 +305,8 @@ func (s *Search) hearOfLoss(candidate *Candidate, refusal fleet.Refusal) {
 		s.context.lost, s.quotes = true, quotes{}
 	}
 }
+
+var kTrust = numeric.Knob("TRUST", 0)
+var kDelay, kStall = numeric.Knob("DELAY", 0), numeric.Knob("STALL", 1)
+var kDraws, kWant, kShort, kMem, kClosed = numeric.Knob("DRAWS", 400), numeric.Knob("WANT", 64), numeric.Knob("SHORT", 20000), numeric.Knob("MEM", 0.93), numeric.Knob("CLOSED", 0.5)
+var kTight, kLink, kVac = numeric.Knob("TIGHT", 2), numeric.Knob("LINK", 0), numeric.Knob("VAC", 4)

@@ -323,7 +323,7 @@ func (s *Search) drawBefore(nowS float64, end source) (Candidate, bool) {
 // offer makes a candidate of what a source has drawn.
 func (s *Search) offer(nowS float64, chosen *instance, from source) Candidate {
 	candidate := s.candidate(nowS, chosen, from >= fromOverflow || from == fromPrices || from == fromIdle || from == fromCanary)
-	candidate.Solo = from == fromSolo || from == fromIdle
+	candidate.Solo = from == fromSolo || from == fromIdle || from == fromPrices && s.quotes.asked.alone
 	candidate.Home, candidate.Grouped = from == fromHome || from == fromPrices && chosen == s.context.home, from == fromOpening
 	candidate.LastResort, candidate.Further = from >= fromLastResort, s.last.proposals > len(blindWindows)
 	candidate.Avoided = from == fromAvoided

@@ -16,6 +16,9 @@ type Prices struct {
 	Packing float32 `cbor:",omitempty"`
 	// FillWorth is the share of its energy that a request is credited for filling an open instance that stands empty.
 	FillWorth float32 `cbor:",omitempty"`
+	// GatheredStepS is set, beside Lanes, where long contexts move so cheaply that they gather for a cut's sake. It is the slowest step
+	// that they should make an instance take.
+	GatheredStepS float32 `cbor:",omitempty"`
 	// Near is for a context that the same machine last had, and Far for one that another did.
 	Near, Far Fetch `cbor:",omitzero"`
 }

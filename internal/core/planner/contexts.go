@@ -19,9 +19,13 @@ const (
 	leastContextShare = 0.005
 	// It is forecast.Contexts' Priced from when they are pricedShare, until they are under unpricedShare.
 	pricedShare, unpricedShare = 0.25, 0.2
+	// Its contexts gather if other machines get over movableShare of them from a tier.
+	movableShare = 0.85
 	// mixS is how long that work is averaged over.
 	mixS = 30.0
 )
+
+var kGather = numeric.Knob("GATHER", 4)
 
 // contextMix has fading sums over a pool's started requests. A successor gets it.
 type contextMix struct {
@@ -94,14 +98,17 @@ func (p *pool) followContexts(elapsedS float64) {
 	p.HasContexts, p.Priced = true, share > pricedShare || p.Priced && share > unpricedShare
 	p.WaitedTokens = m.WaitedTokens / mixS
 	p.Near, p.Far = p.tier.fetches()
+	p.Gathers = p.Priced && p.Far.Share > movableShare && kGather > 0
 
-	tied, crowding, newShare := 0.0, 0.0, float32(1-numeric.Fade(elapsedS, arrivalsS))
+	tied, loading, crowding, newShare := 0.0, 0.0, 0.0, float32(1-numeric.Fade(elapsedS, arrivalsS))
 	for _, i := range p.usable {
 		tied += boolShare(i.tied > 0)
+		loading += boolShare(i.loading)
 		crowding += float64(i.crowding)
 		i.tiedTurns += newShare * (float32(i.tied) - i.tiedTurns)
 	}
 	numeric.Approach(&p.Tied.Exposure, -math.Log1p(-tied/float64(len(p.usable)+1)), elapsedS, arrivalsS)
+	numeric.Approach(&p.Loading, loading, elapsedS, vacantS)
 	numeric.Approach(&p.Crowding, numeric.Ratio(crowding, float64(len(p.usable))), elapsedS, mixS)
 	if p.Busy > 0 {
 		numeric.Approach(&p.Tied.HeldTokens, p.HeldTokens(p.moves, float64(p.Busy)), elapsedS, arrivalsS)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/forecast"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 	"github.com/ebbgate/ebbgate/profiles"
@@ -68,4 +69,20 @@ func TestASuccessorKnowsOfTheContextsAndTheTier(t *testing.T) {
 	restarted, pool := plannerOfAgents()
 	restarted.RestoreOld(memory)
 	assert.True(t, pool.tier.Shared, "or short prompts would wait for links again")
+}
+
+func TestAnInstanceThatOnlyLoadsIsNotTakenToDecode(t *testing.T) {
+	profile := profiles.Larkspur(fleet.Large)
+	i := &instance{}
+	i.Hardware = &forecast.Hardware{Profile: profile}
+	(&machine{instances: []*instance{i}}).store([]report.Instance{{Running: []report.Answer{0}, ModelW: 686, LoadingS: 0.5}})
+	assert.InDelta(t, 686, i.profileW(0), 1)
+}
+
+func TestTurnsThatATierHasMovedWouldHaveGoneHomeWithAnotherRouter(t *testing.T) {
+	_, large := plannerOfAgents()
+	large.Priced = true
+	moved := &report.Started{PromptTokens: 50_000, CachedTokens: 49_000, Kept: true}
+	large.traffic.learnStart(moved, report.Context{}, 1, &large.Pool, plan.Quick)
+	assert.InDelta(t, 49_000, large.traffic.flow(moved.Flow).HomeTokens, 0)
 }

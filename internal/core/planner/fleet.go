@@ -83,6 +83,8 @@ type instance struct {
 	modelW, measuredW, reportedSlowdown float32
 	crowding, slackS                    float32
 	tied                                uint8
+	// loading is set while all its requests wait for a tier, so that it draws little more than if it were idle.
+	loading bool
 	// tiedTurns is the recent mean of tied.
 	tiedTurns   float32
 	foreignPeak foreignPeak
@@ -120,6 +122,9 @@ func (i *instance) followSlowdown(elapsedS float64) {
 func (i *instance) profileW(nowS float64) float64 {
 	if i.Running() == 0 {
 		return i.Hardware.Profile.EmptiedW(nowS - i.ChangedAtS)
+	}
+	if i.loading {
+		return float64(i.modelW)
 	}
 	return max(float64(i.modelW), i.Hardware.Profile.DecodeW(float64(i.Running())))
 }

@@ -46,7 +46,7 @@ func (e *estimator) Gate(nowS float64, gate report.Gate) {
 		}
 		wasIdle := e.wasIdle[index]
 		idle := len(state.Running)+state.Foreign == 0
-		if wasIdle != idle || wasIdle && len(state.Finished) > 0 {
+		if wasIdle != idle || wasIdle && len(state.Finished) > 0 || i.loading {
 			i.ChangedAtS = nowS
 		}
 	}
@@ -63,7 +63,8 @@ func (m *machine) store(states []report.Instance) {
 		i.up, i.hung, i.mayShare, m.host = state.Up, state.Hung, state.MayShare, state.Host
 		i.Load, i.roomTokens = state.Load, state.RoomTokens
 		i.Foreign = int32(min(state.Foreign, math.MaxInt32))
-		i.crowding, i.slackS, i.ReadingS, i.tied = state.Crowding, state.SlackS, state.ReadingS, uint8(min(state.Tied, math.MaxUint8))
+		i.crowding, i.slackS, i.ReadingS, i.tied = state.Crowding, state.SlackS, state.ReadingS+state.LoadingS, uint8(min(state.Tied, math.MaxUint8))
+		i.loading = state.LoadingS > 0 && state.Foreign == 0
 		i.KVTokens, m.rest.cleared = state.KVTokens, state.Cleared
 		i.modelW = state.ModelW
 		i.measuredW = state.MeasuredW

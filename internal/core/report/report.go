@@ -97,6 +97,8 @@ type Instance struct {
 	SlackS     float32    `cbor:"16,keyasint,omitempty"`
 	// ReadingS is the prompt work that the engine has yet to do.
 	ReadingS float32 `cbor:"17,keyasint,omitempty"`
+	// LoadingS, unless 0, is how much longer the engine should make no steps, since all its requests wait for their contexts from a tier.
+	LoadingS float32 `cbor:"44,keyasint,omitempty"`
 	// Tied counts the running requests whose Context is.
 	Tied uint32 `cbor:"18,keyasint,omitempty"`
 	// StartedContexts goes with the entries of Started.
