@@ -19,7 +19,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/ebbgate/ebbgate/internal/core/numeric" // DEBUG
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/rival"
@@ -49,7 +48,6 @@ var (
 
 func main() {
 	flag.Parse()
-	defer dump() // DEBUG
 	if flag.NArg() != 1 {
 		log.Fatal("give one scenario file, after any flags")
 	}
@@ -104,9 +102,7 @@ func playSite(path string) {
 	scale := float64(s.Fleet.Large) / unitInstances
 	faults := s.Events[min(len(s.Events), 1):]
 	s.Seed, s.DurationS, s.Events = *seed, *callS+*holdS+1, append(commands(scale), faults...)
-	repeatCalls(s) // DEBUG
 	report, err := virtual.Run(context.Background(), s, options(w))
-	describeCalls(report, scale, w) // DEBUG
 	check(err)
 	fmt.Println(w.describe(report, scale), describeFindings(report.Violations, report.Misses), w.describeWhere(scale))
 }
@@ -196,9 +192,6 @@ func (w *witness) Request(r record.Request) {
 	if target := record.LarkspurTargets()[r.Class]; *verbose && r.MayWaitS == 0 && r.PaceS > target.FirstTokenS(r.PromptTokens) {
 		fmt.Printf("\nLATE id %d sent %.2f prompt %d first %.2f pace %.2f", r.ID, r.SentS, r.PromptTokens, r.FirstS, r.PaceS)
 	}
-	if due := record.LarkspurTargets()[r.Class].FirstTokenS(r.PromptTokens); r.MayWaitS == 0 && r.PromptTokens > 20000 && r.PromptTokens < 55000 && r.FirstS > 0.4*due && loaded[r.ID] { // DEBUG
-		numeric.Count(r.SentS, fmt.Sprintf("share %.0f", math.Floor(10*r.FirstS/due)), 1) // DEBUG
-	} // DEBUG
 	if *verbose && r.Outcome == record.Refused {
 		fmt.Printf("\nREFUSED sent %.2f prompt %d after %.2f turn %v", r.SentS, r.PromptTokens, r.EndS-r.SentS, r.Turn)
 	}
@@ -208,7 +201,6 @@ func (w *witness) Request(r record.Request) {
 }
 
 func (w *witness) Engine(e record.Engine) {
-	loaded[e.RequestID] = 2*e.LoadedTokens > 20000 // DEBUG
 	if e.Pool != larkspur.Large || e.Site != "" {
 		return
 	}

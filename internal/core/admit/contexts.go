@@ -2,7 +2,6 @@ package admit
 
 import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
-	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
@@ -48,7 +47,7 @@ func (a *Account) reportPrices(nowS float64, state *report.Instance) {
 	}
 	state.Tied, state.Crowding = tied, float32(crowding)
 	riskS, _ := a.unreadRisks(0)
-	state.ReadingS, state.SlackS = float32(a.observer.backlogS), float32(slackS-a.observer.backlogS)-float32(kRisk)*riskS
+	state.ReadingS, state.SlackS = float32(a.observer.backlogS), float32(slackS-a.observer.backlogS)-riskS
 	if state.LoadingS = 0; a.observer.running == 0 && a.unprefilled > a.reservations {
 		state.LoadingS = float32(max(a.observer.loadingS, plan.PeriodS))
 	}
@@ -65,6 +64,3 @@ func (a *Account) lacksContext(nowS float64, proposal *Proposal, candidate *Tick
 	}
 	return fleet.Admitted
 }
-
-var kRisk = numeric.Knob("RISK", 1)
-var kTrust = numeric.Knob("TRUST", 0)

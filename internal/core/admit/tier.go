@@ -76,7 +76,7 @@ func (a *Account) withLoad(t *Ticket, proposal *Proposal, promptTokens int, inMe
 		return all
 	}
 	l.usualS, t.fetchS, t.spansPause = usualS, l.allowedS, true
-	return supply{countedOn: earlierTokens, likely: max(all.likely, earlierTokens), sure: kTrust > 0}
+	return supply{countedOn: earlierTokens, likely: max(all.likely, earlierTokens)}
 }
 
 func (t *Ticket) wantedTokens() int {

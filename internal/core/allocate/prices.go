@@ -15,6 +15,8 @@ const (
 	pricedUncut, lanedUncut = 0.5, 0.9
 	// Of the instances beyond the fewest, vacantShare stand empty at any moment, until a report and a plan have shown them to routers.
 	vacantShare = 0.1
+	// Gathered contexts keep the Open lane's pace. Steps get gatheredStepShare of it, and stalls for prompts the rest.
+	gatheredStepShare = 0.9
 	// FillWorth would change by 1 in fillWorthS if every open instance stood empty.
 	fillWorthS, mostFillWorth = 0.25, 2
 )
@@ -35,9 +37,7 @@ func (a *Allocator) layOutPriced(p *forecast.Pool, busy int, roles []plan.Role) 
 	}
 }
 
-// prices are a pool's terms, or nil if it has no long contexts. whole is set if it was laid out by layOutPriced, and laned if by a shape's lanes.
-var kPace = numeric.Knob("PACE", 0.9)
-
+// prices are a pool's terms, or nil if it has no long contexts. whole is set if it was laid out by layOutPriced, and laned if it has lanes.
 func (a *Allocator) prices(p *forecast.Pool, s *shape, whole, laned bool) *plan.Prices {
 	if !p.HasContexts {
 		return nil
@@ -47,7 +47,7 @@ func (a *Allocator) prices(p *forecast.Pool, s *shape, whole, laned bool) *plan.
 		prices.FillWorth = float32(a.Lanes[p.ID].FillWorth)
 	}
 	if laned && p.Gathers {
-		prices.GatheredStepS = float32(kPace * s.paceS[plan.Open])
+		prices.GatheredStepS = float32(gatheredStepShare * s.paceS[plan.Open])
 	}
 	return prices
 }

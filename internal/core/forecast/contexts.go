@@ -38,8 +38,8 @@ type Tied struct {
 }
 
 // pricedFill is the share of KV memory that a packed instance's answers use when each context takes about a sixth of it.
-// Two thirds is held, and a tenth of that by prompts that are being loaded or read.
-var pricedFill = numeric.Knob("FILL", 0.63)
+// About 0.7 is held, and a tenth of that by prompts that are being loaded or read.
+const pricedFill = 0.63
 
 // A plan opens an instance only after a tied turn has woken it, and meanwhile other work keeps another awake. So a priced pool has
 // strayShare more instances busy, for each that runs a tied turn, than its allocation.
@@ -159,25 +159,29 @@ func (p *Pool) blindMissTokens(readTokens, returnedTokens float64) float64 {
 	return pushedTokens + waitedTokens/(1-min(numeric.Ratio(waitedTokens, readTokens), mostCascade))
 }
 
-var kSpare = numeric.Knob("SPARE", 1)
-
-// sparedW is how much less a pool that gathers draws by a cut's deadline than one that keeps all of its fewest instances at work from the start.
-// New work fills one instance after another, and each from among those that are still busy, so a later one is likelier to be stuck anyway.
+// sparedW is what the pool's tier takes off the power of an allocation's instances, were they all at work from now on.
 func (f *Forecaster) sparedW(p *Pool, a Allocation, h Horizon) float64 {
-	if h == Soon {
+	switch {
+	case h == Soon:
 		return p.Loading * p.WakeW()
+	case p.Gathers && a.Deepest:
+		return (1 - p.Tied.WorkShare) * f.neverFilled(p, a, h) * p.WakeW()
 	}
-	if !p.Gathers || !a.Deepest {
-		return 0
-	}
-	drains, fewest := &f.drains[p.ID], float64(a.Busy[p.ID])
+	return 0
+}
+
+// neverFilled is how many of the fewest instances empty by a horizon after all, while others that are stuck anyway take their work.
+// New work that goes by price fills one instance after another, each from among those that are still busy. So a later one is likelier to be stuck.
+func (f *Forecaster) neverFilled(p *Pool, a Allocation, h Horizon) float64 {
+	drains, fewest, steady := &f.drains[p.ID], float64(a.Busy[p.ID]), p.SteadyLoad(a.Moves)
 	busyAt := func(h Horizon) float64 { return drains[h].of(drains[h].count).busy }
-	tokenS, steady := p.PaceWithin(p.SteadyLoad(a.Moves), p.PackedS()), p.SteadyLoad(a.Moves)
-	var filled, needless float64
+	tokenS := p.PaceWithin(steady, p.PackedS())
+	var filled, keptAwake float64
 	for step := Horizon(1); step <= h; step++ {
 		more := fewest*numeric.Ratio(p.Coming(a.Moves, HorizonsS[step]/tokenS).KVReads, steady.KVReads) - filled
-		filled, needless = filled+more, needless+more*(1-numeric.Ratio(2*busyAt(h), busyAt(step-1)+busyAt(step)))
+		stuckShare := numeric.Ratio(busyAt(h), (busyAt(step-1)+busyAt(step))/2)
+		filled, keptAwake = filled+more, keptAwake+more*(1-stuckShare)
 	}
-	open := drains[h].of(a.Busy[p.ID])
-	return kSpare * max(fewest-max(open.busy+needless, fewest-(busyAt(h)-open.busy)), 0) * p.WakeW()
+	stuckOpen := drains[h].of(a.Busy[p.ID]).busy
+	return max(min(fewest-stuckOpen-keptAwake, busyAt(h)-stuckOpen), 0)
 }

@@ -1,19 +1,16 @@
 package place
 
-import (
-	"github.com/ebbgate/ebbgate/internal/core/numeric"
-	"github.com/ebbgate/ebbgate/internal/core/plan"
-)
+import "github.com/ebbgate/ebbgate/internal/core/plan"
 
 // A cut can shed only the instances that empty by its deadline. Where a tier lets long contexts move, they get ready for one as
 // other requests do in lanes. The turns that are likeliest to end in time run alone, and keep as many instances busy as spreading would.
 // The rest share as few as the allowed pace lets them. See journal/gathering-agents.md.
 
-var (
+const (
 	// A gathered turn is charged gatherShare of the energy of keeping an instance awake past a cut's deadline. That outweighs a load.
-	gatherShare = numeric.Knob("GATHER", 4)
+	gatherShare = 4
 	// For taking steps to twice the allowed pace, it would be charged slowingShare of the energy of its answer alone.
-	slowingShare = numeric.Knob("SLOWING", 12)
+	slowingShare = 12
 )
 
 // gathering says how a request takes part in that.

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/ebbgate/ebbgate/internal/core/admit"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
@@ -16,12 +17,16 @@ import (
 // See journal/one-price-for-a-context.md.
 
 const (
-	// The sample has so many busy instances, open ones that are empty, and closed ones that are.
-	busyQuotes, vacantQuotes, emptyQuotes = 48, 2, 4
+	// The sample has so many busy instances that may fit it, out of mostLookedAt. It has so many open ones that are empty, and closed ones that are.
+	busyQuotes, mostLookedAt, vacantQuotes, emptyQuotes = 64, 400, 4, 4
+	// A machine seldom has over homeQuotes instances of one pool.
+	homeQuotes = 8
 	// A search asks the cheapest pricedProposals before it overflows.
 	pricedProposals = 16
 	// A request is charged awakeShare of the energy of keeping an instance awake. Others win back the rest, by running beside it.
 	awakeShare = 0.6
+	// Where every request goes by price, a closed instance costs closedShare of that more. The plan knows better which will be busy longest.
+	closedShare = 0.5
 	// While its prompt is read, it is charged stallW for each stalledTokens that the running answers hold: about one long context.
 	stallW, stalledTokens = 100, 65_000
 	// Outside a cut, it is charged readyShare of the energy of keeping an instance awake past a cut's deadline.
@@ -124,7 +129,7 @@ func (s *Search) cheapest(nowS float64) *instance {
 
 func (s *Search) gatherQuotes(nowS float64, m *market) []quote {
 	p, home := s.placer, s.context.home
-	gathered := make([]quote, 0, busyQuotes+vacantQuotes+emptyQuotes)
+	gathered := make([]quote, 0, busyQuotes+vacantQuotes+emptyQuotes+homeQuotes)
 	add := func(i *instance) {
 		if room := m.rooms.Of(i.slot); s.serves(i) && (i == home || s.mayFit(i, &room)) {
 			gathered = append(gathered, quote{i, s.joulesOn(nowS, i, &room, m.prices), s.fillsVacancy(nowS, i, &room, m.prices)})
@@ -139,26 +144,15 @@ func (s *Search) gatherQuotes(nowS float64, m *market) []quote {
 		}
 	}
 	draw := func(from []*instance, count int) {
-		for at := range min(count, len(from)) {
-			if len(from) > count {
-				at = p.random.IntN(len(from))
-			}
-			if home == nil || from[at].gate != home.gate {
-				add(from[at])
-			}
-		}
-	}
-	if kDraws == 0 {
-		draw(m.busy, busyQuotes)
-	} else if count := len(m.busy); count > 0 {
-		from := p.random.IntN(count)
-		for at := 0; at < min(count, int(kDraws)) && len(gathered) < int(kWant); at++ {
-			if i := m.busy[(from+at)%count]; home == nil || i.gate != home.gate {
+		start, wanted := p.random.IntN(max(len(from), 1)), len(gathered)+count
+		for at := 0; at < min(len(from), mostLookedAt) && len(gathered) < wanted; at++ { // in a deep cut most have no room
+			if i := from[(start+at)%len(from)]; home == nil || i.gate != home.gate {
 				add(i)
 			}
 		}
 	}
-	draw(m.vacant, int(kVac))
+	draw(m.busy, busyQuotes)
+	draw(m.vacant, vacantQuotes)
 	draw(m.empty, emptyQuotes)
 	slices.SortStableFunc(gathered, func(a, b quote) int { return cmp.Compare(a.joules, b.joules) })
 	return gathered
@@ -167,13 +161,13 @@ func (s *Search) gatherQuotes(nowS float64, m *market) []quote {
 // mayFit spares a proposal to an instance that lacks the memory, or the slack to read the whole prompt. Gates keep that even for a load.
 func (s *Search) mayFit(i *instance, room *plan.Room) bool {
 	profile, tokens := &i.spec.Profile, float64(s.job.PromptTokens)
-	if kTrust > 0 && s.cachedTokens() > 0 && s.fetchOn(i).Share > 0.85 {
-		return room.LeftTokens == 0 || tokens < (kMem-room.HeldShare)*float64(profile.KVTokens) && room.SlackS > 0.7
-	}
-	if kShort > 0 && room.LeftTokens > 0 && tokens < kShort && room.Tokens.Known() && room.Tokens.Count() < tokens {
+	switch {
+	case room.LeftTokens == 0:
+		return true
+	case !s.context.keep && room.Tokens.Known() && room.Tokens.Count() < tokens: // it could not wait for the prompts that are owed
 		return false
 	}
-	return room.LeftTokens == 0 || tokens < (kMem-room.HeldShare)*float64(profile.KVTokens) && profile.PrefillS(tokens) < room.SlackS
+	return tokens < (admit.NewWorkShare-room.HeldShare)*float64(profile.KVTokens) && profile.PrefillS(tokens) < room.SlackS
 }
 
 // joulesOn is the energy that the request would add on an instance.
@@ -186,27 +180,12 @@ func (s *Search) joulesOn(nowS float64, i *instance, room *plan.Room, prices *pl
 		joules = s.moveJ(i, fetch)
 		readTokens, addedTokens = readTokens+(1-float64(fetch.Share))*cachedTokens, addedTokens+cachedTokens
 	}
-	joules += s.sharedLinkJ(nowS, i, prices)
 	stallJ := stallW * profile.PrefillS(readTokens) * room.HeldShare * float64(profile.KVTokens) / stalledTokens
 	pushJ := room.Crowding * prices.Near.J(profile, addedTokens)
-	if joules += kStall*stallJ + pushJ; s.quotes.gathering != notGathered {
+	if joules += stallJ + pushJ; s.quotes.gathering != notGathered {
 		return joules + s.gatheredJ(nowS, i, room, prices)
 	}
 	return joules + s.answerJ(nowS, i, room, prices) + s.laterJ(i, room, prices)
-}
-
-func (s *Search) sharedLinkJ(nowS float64, i *instance, prices *plan.Prices) (joules float64) {
-	tokens := int(s.job.PromptTokens)
-	if !s.context.keep || prices.Far.Share == 0 || prices.Far.LoadS(tokens+int(kTight*queueTokens)) < s.request.Class.FirstTokenS(tokens) {
-		return 0
-	}
-	rooms := s.placer.marketOf(nowS, s.pool).rooms
-	for _, other := range i.gate.instances {
-		if other != i {
-			joules += kLink * rooms.Of(other.slot).HeldShare
-		}
-	}
-	return joules
 }
 
 // laterJ is the part that is for the context's later turns, in a cut. They keep the instance awake unless other tied turns do, or else
@@ -235,7 +214,10 @@ func (s *Search) answerJ(nowS float64, i *instance, room *plan.Room, prices *pla
 	case s.cachedTokens() > 0 && !moves: // outside a cut, a home costs nothing to wake, as with any other router
 		joules = packing * awakeJ * aloneShare
 	case s.placer.role(nowS, i) == plan.Closed:
-		joules = awakeJ * (aloneShare + packing*kClosed)
+		joules = awakeJ * aloneShare
+		if prices.Whole() {
+			joules += packing * closedShare * awakeJ
+		}
 	case room.LeftTokens > 0:
 		joules = packing * awakeJ * aloneShare
 	case !moves: // no context moves only to keep an instance awake
@@ -244,7 +226,7 @@ func (s *Search) answerJ(nowS float64, i *instance, room *plan.Room, prices *pla
 	// Outside the deepest cut, readiness counts too, and so does the time that the request and its neighbours lose to each other.
 	readyJ := readyShare * plan.AwakeJ(profile, float64(answer.PastTokens)) * aloneShare
 	delayJ := awakeJ * float64(s.placer.load(nowS, i)) / float64(plan.FullLoad)
-	return joules + (1-packing)*(readyJ+delayJ) + packing*kDelay*delayJ
+	return joules + (1-packing)*(readyJ+delayJ)
 }
 
 // aloneShare is the share of its own length by which the answer would outlast an instance's others, if lengths were exponential.
@@ -305,8 +287,3 @@ func (s *Search) hearOfLoss(candidate *Candidate, refusal fleet.Refusal) {
 		s.context.lost, s.quotes = true, quotes{}
 	}
 }
-
-var kTrust = numeric.Knob("TRUST", 0)
-var kDelay, kStall = numeric.Knob("DELAY", 0), numeric.Knob("STALL", 1)
-var kDraws, kWant, kShort, kMem, kClosed = numeric.Knob("DRAWS", 400), numeric.Knob("WANT", 64), numeric.Knob("SHORT", 20000), numeric.Knob("MEM", 0.93), numeric.Knob("CLOSED", 0.5)
-var kTight, kLink, kVac = numeric.Knob("TIGHT", 2), numeric.Knob("LINK", 0), numeric.Knob("VAC", 4)

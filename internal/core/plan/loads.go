@@ -31,7 +31,7 @@ type Room struct {
 	HeldShare float64
 	// Crowding is the chance that a token which is pushed out of its cache would have been wanted again.
 	Crowding float64
-	// SlackS is the longest prefill that its running answers could wait for.
+	// SlackS is the longest prefill that its running answers could wait for, after the prompts that it owes and the failure of its loads.
 	SlackS float64
 	// TiedTurns is how many turns that are tied to it it has lately had running, on average.
 	TiedTurns float64

@@ -25,8 +25,6 @@ const (
 	mixS = 30.0
 )
 
-var kGather = numeric.Knob("GATHER", 4)
-
 // contextMix has fading sums over a pool's started requests. A successor gets it.
 type contextMix struct {
 	// Kept are those with a long context that is likely to return, and Rest the others.
@@ -98,7 +96,7 @@ func (p *pool) followContexts(elapsedS float64) {
 	p.HasContexts, p.Priced = true, share > pricedShare || p.Priced && share > unpricedShare
 	p.WaitedTokens = m.WaitedTokens / mixS
 	p.Near, p.Far = p.tier.fetches()
-	p.Gathers = p.Priced && p.Far.Share > movableShare && kGather > 0
+	p.Gathers = p.Priced && p.Far.Share > movableShare
 
 	tied, loading, crowding, newShare := 0.0, 0.0, 0.0, float32(1-numeric.Fade(elapsedS, arrivalsS))
 	for _, i := range p.usable {

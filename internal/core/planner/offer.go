@@ -43,7 +43,6 @@ func (p *Planner) renewOffer(nowS float64) {
 	}
 	firmKW := p.allocator.FirmKW(o.baselineKW-p.unofferedKW(), forecast.DeadlineS)
 	o.follow(nowS, firmKW*p.trustedShare())
-	p.allocator.Debug(o.baselineKW - p.unofferedKW()) // DEBUG
 	o.afterRackLossKW = min(p.allocator.AfterRackLossKW(o.baselineKW), o.availableKW)
 }
 
