@@ -182,7 +182,7 @@ func (s *Search) joulesOn(nowS float64, i *instance, room *plan.Room, prices *pl
 	}
 	stallJ := stallW * profile.PrefillS(readTokens) * room.HeldShare * float64(profile.KVTokens) / stalledTokens
 	pushJ := room.Crowding * prices.Near.J(profile, addedTokens)
-	if joules += stallJ + pushJ; s.quotes.gathering != notGathered {
+	if joules += stallJ + pushJ + s.sharedLinkJ(nowS, i, prices); s.quotes.gathering != notGathered {
 		return joules + s.gatheredJ(nowS, i, room, prices)
 	}
 	return joules + s.answerJ(nowS, i, room, prices) + s.laterJ(i, room, prices)

@@ -74,6 +74,18 @@ func TestANewContextGoesWhereItPushesOutLeastAndFits(t *testing.T) {
 	assert.Equal(t, plan.Slot(26), candidate.Slot)
 }
 
+func TestAContextWithLittleTimeToLoadShunsAMachineWhoseLinkIsShared(t *testing.T) {
+	for tokens, want := range map[int]plan.Slot{35_000: 22, 90_000: 20} {
+		fuller, full := busyRoom, busyRoom
+		fuller.LeftTokens, full.HeldShare = 8000, 0.9
+		placer, _ := pricedSite(plan.Prices{Near: sharedTier, Far: sharedTier}, map[plan.Slot]plan.Room{20: fuller, 21: full, 22: busyRoom})
+		request := turn(tokens)
+		request.Found.Read = prefix.Read{Tokens: request.Found.Tokens, Density: 1, Pool: fleet.Large}
+		_, candidate := firstOf(placer, nowS, request)
+		assert.Equal(t, want, candidate.Slot, "%d tokens", tokens)
+	}
+}
+
 func TestOnlyASmallContextGathersBesideOthersAndOnlyWhereTheCacheHasRoom(t *testing.T) {
 	for _, c := range []struct {
 		tokens   int

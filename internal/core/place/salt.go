@@ -10,7 +10,11 @@ import (
 // gets a new cache salt when it goes to another machine. It is then new text to the tier, and the engine reads it.
 
 // queueTokens is the most that is taken to be ahead of a load on its two links: about two of the longest contexts.
-const queueTokens = 220_000
+// Between two machines that are both full, up to worstQueueTokens may pass it.
+const queueTokens, worstQueueTokens = 220_000, 450_000
+
+// Each full instance on the same machine costs such a load neighbourShare of the energy of reading its context.
+const neighbourShare = 0.6
 
 const (
 	// A slow tier is tried by as many turns as instancesEachProbe instances get, but by no more than one in leastProbeOneIn.
@@ -61,6 +65,22 @@ func (s *Search) crossesLinks(to *instance, far plan.Fetch) bool {
 		return 2*far.LoadS(tokens) < to.spec.Profile.PrefillS(float64(tokens))
 	}
 	return far.LoadS(tokens)+max(far.LoadS(queueTokens), s.placer.affinity.links.queueS(s.placer.held.Plan)) < s.request.Class.FirstTokenS(tokens)
+}
+
+// sharedLinkJ keeps a context with little time to spare off the machines whose other instances are full. A load needs two machines' links
+// at once, so it can wait for many seconds if both are busy. The charge spares this turn's load one of those, and the next turn's both.
+func (s *Search) sharedLinkJ(nowS float64, i *instance, prices *plan.Prices) (joules float64) {
+	tokens := int(s.job.PromptTokens)
+	if !s.context.keep || prices.Far.Share == 0 || prices.Far.LoadS(tokens+worstQueueTokens) < s.request.Class.FirstTokenS(tokens) {
+		return 0
+	}
+	rooms := s.placer.marketOf(nowS, s.pool).rooms
+	for _, other := range i.gate.instances {
+		if other != i {
+			joules += rooms.Of(other.slot).HeldShare * neighbourShare * plan.ReadJ(&i.spec.Profile, float64(tokens))
+		}
+	}
+	return joules
 }
 
 // links remembers the wait for a link under one plan.
