@@ -25,6 +25,8 @@ type Contexts struct {
 	WaitedTokens float64
 	// Crowding is the recent mean of its instances' plan.Room.Crowding.
 	Crowding float64
+	// Herd is the most that it has lately had of long contexts to read at once, beyond its mean.
+	Herd float64
 	// Loading is the recent mean of how many have requests, but only wait for their contexts. Those draw no more than idle ones do.
 	Loading float64
 }
@@ -184,4 +186,15 @@ func (f *Forecaster) neverFilled(p *Pool, a Allocation, h Horizon) float64 {
 	}
 	stuckOpen := drains[h].of(a.Busy[p.ID]).busy
 	return max(min(fewest-stuckOpen-keptAwake, busyAt(h)-stuckOpen), 0)
+}
+
+// herdW is what another herd would add, were it a standard deviation of the usual count larger than the last.
+// Its prompts wake an instance each, unless tied turns keep enough awake that have room.
+func (p *Pool) herdW(a Allocation) float64 {
+	if p.Herd == 0 {
+		return 0
+	}
+	reading := p.Herd + math.Sqrt(p.LongContexts)
+	woken := min((1-p.Tied.WorkShare)*reading, float64(max(len(p.Instances)-a.Busy[p.ID], 0)))
+	return woken*p.WakeW() + reading*p.BusyGain*p.promptW(1)
 }

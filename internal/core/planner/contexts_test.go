@@ -86,3 +86,21 @@ func TestTurnsThatATierHasMovedWouldHaveGoneHomeWithAnotherRouter(t *testing.T) 
 	large.traffic.learnStart(moved, report.Context{}, 1, &large.Pool, plan.Quick)
 	assert.InDelta(t, 49_000, large.traffic.flow(moved.Flow).HomeTokens, 0)
 }
+
+func TestAHerdOfAgentsIsRememberedButNotAtAnySize(t *testing.T) {
+	for times, want := range map[float64]float64{1: 0, 2: 55, 50: 100} {
+		_, large := plannerOfAgents()
+		large.Priced = true
+		read := func(instances, forS float64) {
+			for range int(forS / plan.PeriodS) {
+				large.traffic.AgeS += plan.PeriodS
+				large.long.keptS = instances * plan.PeriodS
+				large.followLongPrompts(plan.PeriodS)
+			}
+		}
+		read(100, 300)
+		read(100*times, 5)
+		read(100, 300)
+		assert.InDelta(t, want, large.Herd, 10, "%v times", times)
+	}
+}

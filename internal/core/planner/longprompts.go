@@ -13,6 +13,8 @@ type longPrompts struct {
 	movedShare float64
 	// contexts and prompts are the recent means of which the pool's LongContexts and LongPrompts are the peaks.
 	contexts, prompts float64
+	// contextsNow is the mean of the last few seconds.
+	contextsNow float64
 }
 
 // learnLongPrompts takes any instance's report.
@@ -40,6 +42,7 @@ func (p *pool) followLongPrompts(elapsedS float64) {
 	}
 	numeric.Approach(&l.contexts, l.keptS/elapsedS, elapsedS, p.LongWindowS/2)
 	numeric.Approach(&l.prompts, l.restS/elapsedS/(1-min(l.movedShare, mostMoved)), elapsedS, p.LongWindowS/2)
+	p.followHerds(elapsedS)
 	l.keptS, l.restS = 0, 0
 	kept := numeric.Fade(elapsedS, busiestS)
 	if p.traffic.AgeS < forecast.HeldForS {
@@ -47,4 +50,16 @@ func (p *pool) followLongPrompts(elapsedS float64) {
 	}
 	p.LongContexts = numeric.Clamp(kept*p.LongContexts, l.contexts, mostPeak*l.contexts)
 	p.LongPrompts = numeric.Clamp(kept*p.LongPrompts, l.prompts, mostPeak*l.prompts)
+}
+
+// followHerds remembers the most that long contexts have lately risen over their mean. Agents that start together will do so again,
+// but a herd that more than doubled them is no measure of the next.
+func (p *pool) followHerds(elapsedS float64) {
+	const herdS, rememberedS = 3.0, 1200.0
+	l := &p.long
+	numeric.Approach(&l.contextsNow, l.keptS/elapsedS, elapsedS, herdS)
+	if !p.Priced || p.traffic.AgeS < forecast.HeldForS {
+		return
+	}
+	p.Herd = min(max(numeric.Fade(elapsedS, rememberedS)*p.Herd, l.contextsNow-l.contexts), l.contexts)
 }
