@@ -9,9 +9,9 @@ import (
 // An engine loads whatever a shared tier has of a prompt, however long the links make that take. A prompt that cannot wait so long
 // gets a new cache salt when it goes to another machine. It is then new text to the tier, and the engine reads it.
 
-// queueTokens is the most that is taken to be ahead of a load on its two links: about two of the longest contexts.
+// queueTokens is the most that is taken to be ahead of a load on its two links: about three of the longest contexts.
 // Between two machines that are both full, up to worstQueueTokens may pass it.
-const queueTokens, worstQueueTokens = 220_000, 450_000
+const queueTokens, worstQueueTokens = 320_000, 500_000
 
 // Each full instance on the same machine costs such a load neighbourShare of the energy of reading its context.
 const neighbourShare = 0.6
