@@ -46,7 +46,10 @@ func (a *Account) reportPrices(nowS float64, state *report.Instance) {
 		crowding += a.prefixes.caches[rank].Crowding(nowS, kvTokens) / float64(len(a.prefixes.caches))
 	}
 	state.Tied, state.Crowding = tied, float32(crowding)
-	riskS, _ := a.unreadRisks(0)
+	var riskS float32
+	for t := range a.unread {
+		riskS += t.loadRiskS()
+	}
 	state.ReadingS, state.SlackS = float32(a.observer.backlogS), float32(slackS-a.observer.backlogS)-riskS
 	if state.LoadingS = 0; a.observer.running == 0 && a.unprefilled > a.reservations {
 		state.LoadingS = float32(max(a.observer.loadingS, plan.PeriodS))

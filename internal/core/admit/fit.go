@@ -15,8 +15,8 @@ const (
 	hurriedS, hurriedDeliveryS = 0.5, 0.03
 	// jitterS is kept from the longest gap, for that way's unevenness.
 	jitterS = 0.08
-	// NewWorkShare is how much of each limit new requests may fill. The rest is for recoveries.
-	NewWorkShare = 0.94
+	// newWorkShare is how much of each limit new requests may fill. The rest is for recoveries.
+	newWorkShare = 0.94
 	// paceShare is how much of its time a token may take while nothing is prefilled.
 	paceShare = 0.9
 	// slowdownSlack covers error in the observed step time.
@@ -57,7 +57,7 @@ func (a *Account) fit(nowS float64, candidate *Ticket, lastResort bool) fleet.Re
 	if sequences == 0 {
 		return a.fitAlone(nowS, candidate, lastResort)
 	}
-	share := NewWorkShare
+	share := newWorkShare
 	if candidate.recovery {
 		share = 1
 	}
@@ -155,7 +155,7 @@ func (a *Account) Load() plan.Load {
 	emptyS := a.profile.DecodeS(0)
 	addedS := a.profile.DecodeS(sequences) - emptyS + a.profile.ReadKVS(a.foreign.kvTokens+float64(a.kvTokens))
 	spareS := max(paceShare*a.home.PerTokenS()/a.observer.slowdown-emptyS, addedS)
-	share := max(addedS/spareS, sequences/float64(a.profile.MaxRunning), a.memoryTokens()/float64(a.profile.KVTokens)) / NewWorkShare
+	share := max(addedS/spareS, sequences/float64(a.profile.MaxRunning), a.memoryTokens()/float64(a.profile.KVTokens)) / newWorkShare
 	if promptLoad := a.promptLoadIn(loadAgeS); promptLoad > noisyShare {
 		share = max(share, promptLoad)
 	}

@@ -6,5 +6,5 @@ import "github.com/ebbgate/ebbgate/internal/core/model"
 // Under a stricter one, every request that finds it busy is refused.
 func LeastTarget(profile *model.Profile) (firstS, perTokenS float64) {
 	stepS := slowdownSlack * profile.DecodeS(2)
-	return slowdownSlack*profile.PrefillS(1) + 2*stepS + deliveryS, stepS / (NewWorkShare * paceShare)
+	return slowdownSlack*profile.PrefillS(1) + 2*stepS + deliveryS, stepS / (newWorkShare * paceShare)
 }

@@ -210,7 +210,7 @@ func (a *Account) foresee(f *forecast, t *Ticket) {
 // It looks so many steps ahead.
 func (a *Account) peaks(f *forecast, candidate *Ticket, steps int) (mean, predicted, surprised float64) {
 	// Chance may use the room that is kept for recoveries.
-	with, spreads, share := *f, float32(chanceSpreads), float32(NewWorkShare)
+	with, spreads, share := *f, float32(chanceSpreads), float32(newWorkShare)
 	if candidate.recovery {
 		spreads, share = recoverySpreads, 1
 	}
@@ -268,7 +268,7 @@ func (a *Account) memoryFits(nowS float64, candidate *Ticket, extraTokens int, l
 		if predicted > limitTokens {
 			return false
 		}
-		if surprised <= limitTokens/NewWorkShare || candidate.recovery || lastResort && unsuspecting && roomy {
+		if surprised <= limitTokens/newWorkShare || candidate.recovery || lastResort && unsuspecting && roomy {
 			return true
 		}
 		f.peakTokens = surprised // so that routers look elsewhere

@@ -43,7 +43,7 @@ func (a *Account) roomBesideWork(nowS float64) (tokens float64) {
 	sequences := float64(a.sequences + a.foreign.requests + 1)
 	pace := pace{account: a, slowdown: a.plannedSlowdown(nowS) * slowdownSlack, owed: a.owed, deliveryS: deliveryS}
 	pace.stepS = pace.slowdown * (a.profile.DecodeS(sequences) + a.profile.ReadKVS(a.foreign.kvTokens+float64(a.kvTokens)))
-	if sequences > math.Ceil(NewWorkShare*float64(a.profile.MaxRunning)) || pace.stepS > NewWorkShare*paceShare*a.home.PerTokenS() {
+	if sequences > math.Ceil(newWorkShare*float64(a.profile.MaxRunning)) || pace.stepS > newWorkShare*paceShare*a.home.PerTokenS() {
 		return 0
 	}
 	missS, _ := a.unreadRisks(0)
@@ -52,7 +52,7 @@ func (a *Account) roomBesideWork(nowS float64) (tokens float64) {
 		return 0
 	}
 	tokenS := pace.slowdown * a.profile.PrefillS(1)
-	tokens = min(pace.slackS(nowS, prefill{}, false)/tokenS, NewWorkShare*float64(a.profile.KVTokens)-a.memoryTokens())
+	tokens = min(pace.slackS(nowS, prefill{}, false)/tokenS, newWorkShare*float64(a.profile.KVTokens)-a.memoryTokens())
 	if a.promptLoad() > busyPromptLoad && tokens < min(float64(a.starved.tokens(nowS)), fairShare*a.home.FirstS/tokenS) {
 		return 0 // any prompt is tested as if it were the starved one
 	}

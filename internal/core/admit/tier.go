@@ -12,8 +12,6 @@ import (
 // journal/one-price-for-a-context.md has the other rules that were tried.
 
 const (
-	// A load is counted on once the tier has lately given reliableShare of what was wanted.
-	reliableShare = 0.85
 	// A load may take loadMargin times the usual time, since links queue.
 	loadMargin = 2
 	// Under leastLoadTokens, a difference is the rounding of blocks.
@@ -72,7 +70,7 @@ func (a *Account) withLoad(t *Ticket, proposal *Proposal, promptTokens int, inMe
 	doubtedTokens := earlierTokens - all.countedOn
 	usualS := float32(passage.Fetch.LoadS(max(doubtedTokens, leastLoadTokens)))
 	l.allowedS = loadMargin*usualS + float32(passage.Fetch.LoadS(queuedTokens))
-	if share < reliableShare || doubtedTokens < leastLoadTokens {
+	if !passage.Fetch.Reliable() || doubtedTokens < leastLoadTokens {
 		return all
 	}
 	l.usualS, t.fetchS, t.spansPause = usualS, l.allowedS, true

@@ -207,7 +207,7 @@ func (a *Account) GaugedPromptS() float64 {
 func (a *Account) uncountedS(nowS float64, during *Ticket) float64 {
 	u := &a.unforeseen
 	// A full engine evicts requests and reads them again, in the same memory.
-	gauged := u.gaugeTokens >= 0 && u.gaugeTokens < NewWorkShare*float64(a.profile.KVTokens)
+	gauged := u.gaugeTokens >= 0 && u.gaugeTokens < newWorkShare*float64(a.profile.KVTokens)
 	waitedS, takenBefore := 0.0, during.outset.takenTokens
 	for t := range a.unread {
 		if t.stage == prefilling {

@@ -14,7 +14,7 @@ const workerQueueShare = 0.25
 
 // fitWorker is fit for a prefill worker.
 func (a *Account) fitWorker(nowS float64, candidate *Ticket, lastResort bool) fleet.Refusal {
-	share := NewWorkShare
+	share := newWorkShare
 	if candidate.recovery {
 		share = 1
 	}

@@ -40,8 +40,8 @@ type Tied struct {
 }
 
 // pricedFill is the share of KV memory that a packed instance's answers use when each context takes about a sixth of it.
-// About 0.7 is held, and a tenth of that by prompts that are being loaded or read.
-const pricedFill = 0.63
+// Two thirds is held, and a tenth of that by prompts that are being loaded or read.
+const pricedFill = 0.6
 
 // A plan opens an instance only after a tied turn has woken it, and meanwhile other work keeps another awake. So a priced pool has
 // strayShare more instances busy, for each that runs a tied turn, than its allocation.
@@ -189,12 +189,12 @@ func (f *Forecaster) neverFilled(p *Pool, a Allocation, h Horizon) float64 {
 }
 
 // herdW is what another herd would add, were it a standard deviation of the usual count larger than the last.
-// Its prompts wake an instance each, unless tied turns keep enough awake that have room.
+// Its prompts wake an instance each, since those of a pool that Gathers are full in a cut.
 func (p *Pool) herdW(a Allocation) float64 {
-	if p.Herd == 0 {
+	if !p.Gathers {
 		return 0
 	}
 	reading := p.Herd + math.Sqrt(p.LongContexts)
-	woken := min((1-p.Tied.WorkShare)*reading, float64(max(len(p.Instances)-a.Busy[p.ID], 0)))
+	woken := min(reading, float64(max(len(p.Instances)-a.Busy[p.ID], 0)))
 	return woken*p.WakeW() + reading*p.BusyGain*p.promptW(1)
 }

@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/ebbgate/ebbgate/internal/core/admit"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
@@ -17,15 +16,13 @@ import (
 // See journal/one-price-for-a-context.md.
 
 const (
-	// The sample has so many busy instances that may fit it, out of mostLookedAt. It has so many open ones that are empty, and closed ones that are.
-	busyQuotes, mostLookedAt, vacantQuotes, emptyQuotes = 64, 400, 4, 4
-	// A machine seldom has over homeQuotes instances of one pool.
-	homeQuotes = 8
+	// A search stops drawing once mostQuotes instances of a kind may fit its request.
+	mostQuotes = 64
 	// A search asks the cheapest pricedProposals before it overflows.
 	pricedProposals = 16
 	// A request is charged awakeShare of the energy of keeping an instance awake. Others win back the rest, by running beside it.
 	awakeShare = 0.6
-	// Where every request goes by price, a closed instance costs closedShare of that more. The plan knows better which will be busy longest.
+	// Where every request can go anywhere by price, a closed instance costs closedShare of that more. The plan knows better which will be busy longest.
 	closedShare = 0.5
 	// While its prompt is read, it is charged stallW for each stalledTokens that the running answers hold: about one long context.
 	stallW, stalledTokens = 100, 65_000
@@ -38,6 +35,17 @@ const (
 	// A turn waits for its home only if moving its context would cost over waitShare of reading it all.
 	waitShare = 0.5
 )
+
+// sample is how many instances a search draws: busy ones, open ones that are empty, and closed ones that are.
+type sample struct{ busy, vacant, empty int }
+
+// sampleOf is wider where contexts move through a tier. Turns then pack so tightly that most instances have no room, and they fill vacancies.
+func sampleOf(prices *plan.Prices) sample {
+	if prices.Moves() {
+		return sample{400, 4, 4}
+	}
+	return sample{48, 2, 4}
+}
 
 // market sorts a pool's instances by whether they have work. It is made at first use, for each plan.
 type market struct {
@@ -129,9 +137,9 @@ func (s *Search) cheapest(nowS float64) *instance {
 
 func (s *Search) gatherQuotes(nowS float64, m *market) []quote {
 	p, home := s.placer, s.context.home
-	gathered := make([]quote, 0, busyQuotes+vacantQuotes+emptyQuotes+homeQuotes)
+	gathered := make([]quote, 0, mostQuotes+pricedProposals)
 	add := func(i *instance) {
-		if room := m.rooms.Of(i.slot); s.serves(i) && (i == home || s.mayFit(i, &room)) {
+		if room := m.rooms.Of(i.slot); s.serves(i) && (i == home || s.mayFit(i, &room, m.prices)) {
 			gathered = append(gathered, quote{i, s.joulesOn(nowS, i, &room, m.prices), s.fillsVacancy(nowS, i, &room, m.prices)})
 		}
 	}
@@ -144,30 +152,34 @@ func (s *Search) gatherQuotes(nowS float64, m *market) []quote {
 		}
 	}
 	draw := func(from []*instance, count int) {
-		start, wanted := p.random.IntN(max(len(from), 1)), len(gathered)+count
-		for at := 0; at < min(len(from), mostLookedAt) && len(gathered) < wanted; at++ { // in a deep cut most have no room
-			if i := from[(start+at)%len(from)]; home == nil || i.gate != home.gate {
+		for at, most := 0, len(gathered)+mostQuotes; at < min(count, len(from)) && len(gathered) < most; at++ {
+			i := from[at]
+			if len(from) > min(count, mostQuotes) {
+				i = from[p.random.IntN(len(from))]
+			}
+			if home == nil || i.gate != home.gate {
 				add(i)
 			}
 		}
 	}
-	draw(m.busy, busyQuotes)
-	draw(m.vacant, vacantQuotes)
-	draw(m.empty, emptyQuotes)
+	draws := sampleOf(m.prices)
+	draw(m.busy, draws.busy)
+	draw(m.vacant, draws.vacant)
+	draw(m.empty, draws.empty)
 	slices.SortStableFunc(gathered, func(a, b quote) int { return cmp.Compare(a.joules, b.joules) })
 	return gathered
 }
 
 // mayFit spares a proposal to an instance that lacks the memory, or the slack to read the whole prompt. Gates keep that even for a load.
-func (s *Search) mayFit(i *instance, room *plan.Room) bool {
+func (s *Search) mayFit(i *instance, room *plan.Room, prices *plan.Prices) bool {
 	profile, tokens := &i.spec.Profile, float64(s.job.PromptTokens)
 	switch {
 	case room.LeftTokens == 0:
 		return true
-	case !s.context.keep && room.Tokens.Known() && room.Tokens.Count() < tokens: // it could not wait for the prompts that are owed
+	case prices.Moves() && !s.context.keep && room.Tokens.Known() && room.Tokens.Count() < tokens: // it could not wait for the failure of a load that is under way
 		return false
 	}
-	return tokens < (admit.NewWorkShare-room.HeldShare)*float64(profile.KVTokens) && profile.PrefillS(tokens) < room.SlackS
+	return tokens < (1-room.HeldShare)*float64(profile.KVTokens) && profile.PrefillS(tokens) < room.SlackS
 }
 
 // joulesOn is the energy that the request would add on an instance.
@@ -215,7 +227,7 @@ func (s *Search) answerJ(nowS float64, i *instance, room *plan.Room, prices *pla
 		joules = packing * awakeJ * aloneShare
 	case s.placer.role(nowS, i) == plan.Closed:
 		joules = awakeJ * aloneShare
-		if prices.Whole() {
+		if prices.Whole() && prices.Moves() {
 			joules += packing * closedShare * awakeJ
 		}
 	case room.LeftTokens > 0:

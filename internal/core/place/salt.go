@@ -71,7 +71,7 @@ func (s *Search) crossesLinks(to *instance, far plan.Fetch) bool {
 // at once, so it can wait for many seconds if both are busy. The charge spares this turn's load one of those, and the next turn's both.
 func (s *Search) sharedLinkJ(nowS float64, i *instance, prices *plan.Prices) (joules float64) {
 	tokens := int(s.job.PromptTokens)
-	if !s.context.keep || prices.Far.Share == 0 || prices.Far.LoadS(tokens+worstQueueTokens) < s.request.Class.FirstTokenS(tokens) {
+	if !s.context.keep || !prices.Moves() || prices.Far.LoadS(tokens+worstQueueTokens) < s.request.Class.FirstTokenS(tokens) {
 		return 0
 	}
 	rooms := s.placer.marketOf(nowS, s.pool).rooms

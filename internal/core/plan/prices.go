@@ -26,10 +26,19 @@ type Prices struct {
 // Whole reports whether the pool places every request by price. The receiver may be nil.
 func (p *Prices) Whole() bool { return p != nil && !p.ContextsOnly }
 
+// Moves reports whether a tier lets the pool's contexts go to other machines.
+func (p *Prices) Moves() bool { return p.Far.Reliable() }
+
 // Fetch is what engines have lately got of contexts that were not in their KV memory. It is zero where there is no cache tier.
 type Fetch struct {
 	// Share of those tokens came from a tier, and each took TokenS, with its wait for a link.
 	Share, TokenS float32
+}
+
+// Reliable reports whether the tier gives enough of what is wanted for a load to be counted on.
+func (f Fetch) Reliable() bool {
+	const reliableShare = 0.85
+	return f.Share >= reliableShare
 }
 
 // loadW prices a second of loading. It is more than a load draws, since a load also holds KV memory and two machines' links.

@@ -19,8 +19,6 @@ const (
 	leastContextShare = 0.005
 	// It is forecast.Contexts' Priced from when they are pricedShare, until they are under unpricedShare.
 	pricedShare, unpricedShare = 0.25, 0.2
-	// Its contexts gather if other machines get over movableShare of them from a tier.
-	movableShare = 0.85
 	// mixS is how long that work is averaged over.
 	mixS = 30.0
 )
@@ -96,7 +94,7 @@ func (p *pool) followContexts(elapsedS float64) {
 	p.HasContexts, p.Priced = true, share > pricedShare || p.Priced && share > unpricedShare
 	p.WaitedTokens = m.WaitedTokens / mixS
 	p.Near, p.Far = p.tier.fetches()
-	p.Gathers = p.Priced && p.Far.Share > movableShare
+	p.Gathers = p.Priced && p.Far.Reliable()
 
 	tied, loading, crowding, newShare := 0.0, 0.0, 0.0, float32(1-numeric.Fade(elapsedS, arrivalsS))
 	for _, i := range p.usable {

@@ -81,7 +81,7 @@ func TestAnInstanceThatOnlyLoadsIsNotTakenToDecode(t *testing.T) {
 
 func TestTurnsThatATierHasMovedWouldHaveGoneHomeWithAnotherRouter(t *testing.T) {
 	_, large := plannerOfAgents()
-	large.Priced = true
+	large.Gathers = true
 	moved := &report.Started{PromptTokens: 50_000, CachedTokens: 49_000, Kept: true}
 	large.traffic.learnStart(moved, report.Context{}, 1, &large.Pool, plan.Quick)
 	assert.InDelta(t, 49_000, large.traffic.flow(moved.Flow).HomeTokens, 0)
@@ -90,7 +90,7 @@ func TestTurnsThatATierHasMovedWouldHaveGoneHomeWithAnotherRouter(t *testing.T) 
 func TestAHerdOfAgentsIsRememberedButNotAtAnySize(t *testing.T) {
 	for times, want := range map[float64]float64{1: 0, 2: 55, 50: 100} {
 		_, large := plannerOfAgents()
-		large.Priced = true
+		large.Gathers = true
 		read := func(instances, forS float64) {
 			for range int(forS / plan.PeriodS) {
 				large.traffic.AgeS += plan.PeriodS

@@ -58,7 +58,7 @@ func (p *pool) followHerds(elapsedS float64) {
 	const herdS, rememberedS = 3.0, 1200.0
 	l := &p.long
 	numeric.Approach(&l.contextsNow, l.keptS/elapsedS, elapsedS, herdS)
-	if !p.Priced || p.traffic.AgeS < forecast.HeldForS {
+	if !p.Gathers || p.traffic.AgeS < forecast.HeldForS {
 		return
 	}
 	p.Herd = min(max(numeric.Fade(elapsedS, rememberedS)*p.Herd, l.contextsNow-l.contexts), l.contexts)

@@ -185,7 +185,8 @@ func (t *traffic) learnStart(started *report.Started, context report.Context, se
 	job := forecast.Sampled{Weight: 1, ExtraSequences: float32(sequences - 1), Job: plan.Job{
 		PromptTokens: float32(started.PromptTokens), PrefillTokens: float32(started.PromptTokens - cached), Answer: started.Answer,
 	}}
-	if started.Home || started.Kept && p.Priced { // other routers would have sent home the turns that a tier has let move
+	job.Gathered = started.Kept && p.Gathers
+	if started.Home || job.Gathered { // other routers would have sent home the turns that a tier has let move
 		f.HomeTokens += float64(cached)
 	}
 	if started.Home {
@@ -194,7 +195,7 @@ func (t *traffic) learnStart(started *report.Started, context report.Context, se
 			f.TiedTokens += float64(cached)
 		}
 	}
-	if job.Gathered = started.Kept && p.Gathers; job.Gathered {
+	if job.Gathered {
 		job.Home = plan.Quick
 	}
 	if started.NeverDowngrade {
