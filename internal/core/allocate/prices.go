@@ -16,7 +16,7 @@ const (
 	// Of the instances beyond the fewest, vacantShare stand empty at any moment, until a report and a plan have shown them to routers.
 	vacantShare = 0.1
 	// Gathered contexts keep the Open lane's pace. Steps get gatheredStepShare of it, and stalls for prompts the rest.
-	gatheredStepShare = 0.9
+	gatheredStepShare = 0.8
 	// FillWorth would change by 1 in fillWorthS if every open instance stood empty.
 	fillWorthS, mostFillWorth = 0.25, 2
 )

@@ -31,7 +31,8 @@ func (s *Search) gatheringUnder(nowS float64, prices *plan.Prices) gathering {
 	}
 	job := s.job
 	job.PrefillTokens -= float32(cachedTokens)
-	if price := terms.Price(&job, s.blur); terms.SoloPrice(&price) < float64(terms.SoloBelow) {
+	price := terms.Price(&job, s.blur)
+	if price.PrefillS > s.request.Class.FirstS || terms.SoloPrice(&price) < float64(terms.SoloBelow) { // a long reading would stall all the others
 		return solo
 	}
 	return packed

@@ -194,10 +194,10 @@ func (s *Search) joulesOn(nowS float64, i *instance, room *plan.Room, prices *pl
 	}
 	stallJ := stallW * profile.PrefillS(readTokens) * room.HeldShare * float64(profile.KVTokens) / stalledTokens
 	pushJ := room.Crowding * prices.Near.J(profile, addedTokens)
-	if joules += stallJ + pushJ + s.sharedLinkJ(nowS, i, prices); s.quotes.gathering != notGathered {
-		return joules + s.gatheredJ(nowS, i, room, prices)
+	if joules += pushJ + s.sharedLinkJ(nowS, i, prices); s.quotes.gathering != notGathered {
+		return joules + gatherShare*stallJ + s.gatheredJ(nowS, i, room, prices)
 	}
-	return joules + s.answerJ(nowS, i, room, prices) + s.laterJ(i, room, prices)
+	return joules + stallJ + s.answerJ(nowS, i, room, prices) + s.laterJ(i, room, prices)
 }
 
 // laterJ is the part that is for the context's later turns, in a cut. They keep the instance awake unless other tied turns do, or else
