@@ -41,6 +41,7 @@ events:
 	// Routers take two stalls of a ping for lost packets, and then keep work from that link for up to a minute.
 	const pingStall, suspensionS = 120 * time.Millisecond, 64
 	at := func(siteS int) time.Time { return south.Report.Run.Start.Add(time.Duration(siteS) * time.Second) }
+	var unjudged []string
 	keeps := func(leastKW float64, fromS, toS int, when string) {
 		meanKW := 0.0
 		for _, powerKW := range south.Report.PowerKW[fromS:toS] {
@@ -48,11 +49,18 @@ events:
 		}
 		stall := stallsIn(t, at(fromS-suspensionS), at(toS)).Longest
 		t.Logf("%s the cut was %.1f kW, and the host's longest stall %v", when, meanKW, stall)
-		assert.True(t, meanKW >= leastKW || stall > pingStall, "%s the cut was under %.1f kW\n%s", when, leastKW, output)
+		if meanKW < leastKW && stall > pingStall {
+			unjudged = append(unjudged, when)
+		} else {
+			assert.GreaterOrEqual(t, meanKW, leastKW, "%s\n%s", when, output)
+		}
 	}
 	keeps(0.9*cutKW, 72, 87, "with one peer of two")
 	keeps(0.85*aloneKW, 117, 127, "from 30 s after it lost both")
 	keeps(0.97*cutKW, 145, 155, "once its links were back")
 	keeps(0.95*cutKW, 160, 175, "with no controller")
 	t.Log(requests.Sent, "sent,", requests.Recovered, "moved,", requests.Refused, "refused,", requests.Late, "late")
+	if unjudged != nil {
+		t.Skipf("the host's stalls leave the cut unjudged %q", unjudged)
+	}
 }

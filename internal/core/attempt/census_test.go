@@ -9,6 +9,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
 
@@ -87,4 +88,32 @@ func TestALostSitesLongestAnswersAskForRoomFirst(t *testing.T) {
 	short, long := s.resumeFromAfar("a", 100), s.resumeFromAfar("a", 2000)
 	assert.Equal(t, []state{pausing, proposing}, []state{short.State, long.State})
 	assert.Less(t, short.Wait.LeastS, 0.1)
+}
+
+func TestALimitedSitePassesOnALostSitesAnswersThatAreMuchToRead(t *testing.T) {
+	destination := func(limited bool, alias string, promptTokens int) string {
+		s, _ := admitOnLarkspur(100)
+		s.Peers.Trust(south, []fleet.Location{east, west})
+		s.Peers.LinkUp(east.Site, peerTripS)
+		s.Peers.HeardCensus(east.Site, wire.Census{"there": 1})
+		s.nowS += noticedS
+		s.Peers.LinkUp(west.Site, peerTripS)
+		current := &plan.Plan{Away: map[fleet.Pool]*plan.Away{fleet.Large: {Leases: []plan.Lease{{Site: west.Site, ForS: 4, Allowance: ample}}}}}
+		if limited {
+			current.Schedule = &plan.Schedule{Stages: []plan.Stage{{}}}
+		}
+		s.SetPlan(plan.Held{MadeAtS: s.nowS, Plan: current})
+		r := &request{Spec: anywhere}
+		r.Class, r.Key, r.KeyAlias, r.PromptTokens = &fleet.DefaultClasses()[0], wire.Key{1}.WithPrivate(true), alias, promptTokens
+		r.Repeated, r.WaitedS = true, noticedS
+		if r.Begin(s.nowS, s.Router, event.Progress{Model: &big, Tokens: 5}); r.State == pausing {
+			r.Woke(s.nowS)
+		}
+		return r.Site()
+	}
+	assert.Equal(t, west.Site, destination(true, "there", 8000))
+	assert.Empty(t, destination(false, "there", 8000))
+	assert.Empty(t, destination(true, "there", 1000))
+	assert.Empty(t, destination(true, "there", 16_000), "a round trip could make it late")
+	assert.Empty(t, destination(true, "nowhere", 8000), "nothing bears it out")
 }

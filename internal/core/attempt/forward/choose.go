@@ -35,6 +35,8 @@ func (s *Sender) ByPlan() *peers.Peer {
 	j, leave, away := s.job, s.leave, s.away()
 	s.leave = never
 	switch {
+	case leave == ifNew && j.Resumed && j.Begun() && j.Standing() >= job.Committed && s.peers.JustLostAny():
+		return s.forLostSite(away)
 	case !away.Sends(), leave == never:
 		return nil
 	case leave == ifNew && (j.Accepted() || j.ClaimsEarlierTry()):
@@ -46,6 +48,20 @@ func (s *Sender) ByPlan() *peers.Peer {
 		return chosen
 	}
 	return s.byShare(away.Nearby, true)
+}
+
+// forLostSite returns the peer for an answer whose client has come from a lost site, or nil. Those clients all go to the nearest
+// sites, and reading their answers keeps every instance there at its highest power. So a site under a standing limit passes on those
+// that are much to read, and still have the time. Passing on the short ones too would only move the crowd. A site in a cut has idle instances.
+func (s *Sender) forLostSite(away *plan.Away) *peers.Peer {
+	const leastReadingS, leastSpareS = 0.6, 0.5
+	j, held := s.job, s.job.Site.Plan()
+	if away == nil || held.Plan.Schedule == nil || held.CommandID(j.NowS) != "" || j.Progress.Model.Pool != j.Pool() ||
+		j.ReadingS() < leastReadingS || j.SpareS(*j.Progress.Model) < leastSpareS {
+		return nil
+	}
+	chosen, _ := s.choose(away)
+	return chosen
 }
 
 // byShare returns a peer if the request is among the share that is to leave.
