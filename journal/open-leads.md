@@ -36,7 +36,6 @@
 - A site with no prefill workers can lose an engine to [the rule for lost fetches](what-an-engine-remembers.md), if that engine has a NIXL connector, has had a raw completion of at most 5 tokens and an aborted prompt, and its gate has no record.
 - Removing one engine from a gate on a feed with no meter warns for a day of "1 machines that have left".
 - Twice, near a gate's restart, a sound meter reading was set aside as suspect, and health stayed `degraded` for minutes. The same holds for these.
-- A short cut that waits only for cooling has the reason "running answers have not finished yet". `whyShort` looks 300 s ahead, by when cooling has followed, and has no case for it.
 - While the controllers' links were cut one way, 14 readings of `power_kw` were 24 kW for a true 37.
 - `admission/slow-engines` at 0.027 of its size has a late request on 2 of 288 seeds, and 0.7.0 on 1.
 - One run of a small fleet with a ramp limit had 5 needless waits. The pacing was then given more headroom, and the run was not repeated.

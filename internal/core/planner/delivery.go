@@ -267,9 +267,20 @@ func (p *Planner) whyShort(order *plan.Order, dueKW, exposedKW float64) string {
 		return "the traffic needs more power than the command leaves, with work packed as tightly as latency targets allow"
 	case exposedKW > 0:
 		return fmt.Sprintf("machines have just lost touch with the controllers, which may add %.0f kW for a few seconds", exposedKW)
+	case p.awaitsCooling(order, dueKW):
+		return "cooling has yet to follow the fall in work; the cut deepens over minutes as it does"
 	default:
 		return "running answers have not finished yet; the cut deepens as they do"
 	}
+}
+
+// awaitsCooling reports whether all the answers that are still to drain would give less than half of what a cut lacks.
+func (p *Planner) awaitsCooling(order *plan.Order, dueKW float64) bool {
+	cooledKW := []float64{0, 0}
+	p.power.AddCooling([]float64{0, plan.NoticeS}, cooledKW)
+	nowKW := p.cutAhead(order, 0).Mean
+	drainingKW := (p.cutAhead(order, plan.NoticeS).Mean - nowKW + cooledKW[1]) / p.power.SettledGain()
+	return cooledKW[1] < 0 && max(drainingKW, 0) < (dueKW-nowKW)/2
 }
 
 func (p *Planner) idle() bool {
