@@ -13,16 +13,18 @@ Virtual time shows the same with a round trip of 120 ms to gates. On the traffic
 
 ## The design
 
-In a cut, the forecast records each second what a pool would draw 10 s later on its fewest instances. If the pool has had none to spare meanwhile, and its work has not changed, the error turns a slow loop (`forecast/floor.go`).
+In a cut, the forecast records each second what a pool would draw 10 s later on its fewest instances. If its work has not changed, the error turns a slow loop (`forecast/floor.go`).
 The loop's value is a share of further instances, which every forecast of the deepest cut then counts. So the offer, the levers and status all follow it. A successor gets it, and it fades over an hour.
-Only the part of an error beyond one standard deviation, or one instance, is learned, since the offer has a margin for that already.
+Only the part of an error beyond one standard deviation, or one instance, is learned, since the offer has a margin for that already. The power of the most instances that any plan meanwhile had to spare is taken off too.
+
+The first rules asked only whether the pool had none to spare:
 
 | Counts as having none to spare | At a fifth of the size, the offer late in a hold of about 258 kW |
 |---|---|
 | No loop | 292 to 312 |
 | Every plan of the last 10 s gave it its fewest | The same: it never learned. Steering keeps opening busy strays, which seems to cost nothing |
 | Half of them did | 279 to 297 |
-| **Half of them gave it no more than its fewest and its [headroom](finding-room.md)** | Not run at this size |
+| Half of them gave it no more than its fewest and its [headroom](finding-room.md) | Not run at this size |
 
 These are with the last rule, at 0.3 of the size and a round trip of 120 ms, on one seed. The figures are means from 55 s into the hold, in kW.
 
@@ -32,6 +34,9 @@ These are with the last rule, at 0.3 of the size and a round trip of 120 ms, on 
 | The whole first offer, of about 400 | 404, 463 | 399, 424 |
 
 With a round trip of 50 ms it learned under 2% of the large pool, and the offer of 498 kW stayed just under the deepest cut of 506.
+
+That last rule was wrong for a small cut whose steering swings between the fewest instances and nearly all. Two thirds of its plans counted as tight while every instance stayed busy, so a test's offer fell from 108 kW to 49.
+Taking the spare instances' power off the error mends that, and learns as much on the slow network: beyond reach, the median offer from 60 s on was 452 kW where the last rule gave 454, for a cut of 452.
 
 ## What stands in the way
 

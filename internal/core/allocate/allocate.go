@@ -98,7 +98,7 @@ func (a *Allocator) Step(order *plan.Order, roles []plan.Role) Choice {
 		if laid.Steered() && !shedding && !a.flooded(p) {
 			a.f.Expect(p, a.chosen.Allocation, a.Lanes[p.ID].BriefBusy)
 			if commanded && a.Command.InForce {
-				a.f.CheckFloor(p, a.fewest, a.chosen.Busy[p.ID] <= a.fewest.Busy[p.ID]+a.headroomOf(p.ID, a.fewest))
+				a.f.CheckFloor(p, a.fewest, a.chosen.Busy[p.ID]-a.fewest.Busy[p.ID]-a.headroomOf(p.ID, a.fewest))
 			}
 		}
 		laid.Waiting = a.pace(p, choice.Routing.Held, commanded)

@@ -13,8 +13,6 @@ import (
 const (
 	// An error is learned over floorS, and forgotten over forgetFloorS.
 	floorS, forgetFloorS = 20.0, 3600.0
-	// A pool is at its floor if over tightShare of the last few seconds' plans have had no instance to spare for it.
-	tightShare = 0.5
 	// A forecast is checked only if the fewest instances have since stayed within sameWorkShare, or within one, so that the work is the same.
 	sameWorkShare = 0.05
 )
@@ -23,22 +21,22 @@ const (
 type floorChecks struct {
 	// pending has one for each second.
 	pending []floorCheck
-	tight   float64
 }
 
 type floorCheck struct {
 	expectation
 	fewest float64
+	// spare is the most instances that any plan since has opened beyond its need.
+	spare int
 }
 
-// CheckFloor follows Expect in a cut, and turns the pool's LooseShare loop. tight is set if the plan has no instance to spare for it.
-func (f *Forecaster) CheckFloor(p *Pool, fewest Allocation, tight bool) {
+// CheckFloor follows Expect in a cut, and turns the pool's LooseShare loop. spare is how many instances the plan opens beyond its need.
+func (f *Forecaster) CheckFloor(p *Pool, fewest Allocation, spare int) {
 	w, loose, count := &f.Errors.pools[p.ID], &f.Errors.LooseShare[p.ID], float64(fewest.Busy[p.ID])
-	checks, share := &w.floor, 0.0
-	if tight {
-		share = 1
+	checks := &w.floor
+	for i := range checks.pending {
+		checks.pending[i].spare = max(checks.pending[i].spare, spare)
 	}
-	numeric.Approach(&checks.tight, share, f.ElapsedS, DeadlineS/2)
 	for ; len(checks.pending) > 0 && checks.pending[0].dueS <= f.NowS; checks.pending = checks.pending[1:] {
 		made := &checks.pending[0]
 		if made.dueS < f.NowS-1 || math.Abs(count-made.fewest) > max(sameWorkShare*count, 1) {
@@ -46,14 +44,15 @@ func (f *Forecaster) CheckFloor(p *Pool, fewest Allocation, tight bool) {
 		}
 		// The part of an error that the forecast's own margins cover is not learned.
 		errorW := w.drawnW - made.watts.Mean - max(made.watts.Deviation(), p.WakeW())
-		if checks.tight > tightShare || errorW < 0 { // a pool with instances to spare draws more because steering wants it to
-			instances := *loose*count + numeric.Ratio(errorW, p.WakeW())/floorS
-			*loose = numeric.Ratio(numeric.Clamp(instances, 0, float64(max(fewest.Idle(p), 0))), count)
+		if errorW > 0 { // Nor is the part that steering asked for. One plan with spare instances can keep them awake for a whole deadline.
+			errorW = max(errorW-float64(made.spare)*p.WakeW(), 0)
 		}
+		instances := *loose*count + numeric.Ratio(errorW, p.WakeW())/floorS
+		*loose = numeric.Ratio(numeric.Clamp(instances, 0, float64(max(fewest.Idle(p), 0))), count)
 	}
 	if f.Fresh {
 		fewest.Deepest = true
-		checks.pending = append(checks.pending, floorCheck{expectation{f.NowS + DeadlineS, f.PoolW(p, fewest, HorizonAt(DeadlineS))}, count})
+		checks.pending = append(checks.pending, floorCheck{expectation{f.NowS + DeadlineS, f.PoolW(p, fewest, HorizonAt(DeadlineS))}, count, max(spare, 0)})
 	}
 }
 

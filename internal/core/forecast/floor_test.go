@@ -12,7 +12,7 @@ import (
 
 // The pool's closed instances always have answers that are about to end, as when new work keeps overflowing onto them.
 func TestTheDeepestCutLearnsThatClosedInstancesStayAwake(t *testing.T) {
-	play := func(tight bool) (f *forecast.Forecaster, promisedKW func() float64) {
+	play := func(spare int) (f *forecast.Forecaster, promisedKW func() float64) {
 		e := forecasttest.Site(profiles.Larkspur, 200, 0)
 		forecasttest.Start(e, forecasttest.AddFlow(e, forecasttest.Fixed, 0, 500, 600, 200), 100, 100)
 		e.Obeyed, e.ElapsedS, f = true, 1, forecaster(e)
@@ -22,14 +22,14 @@ func TestTheDeepestCutLearnsThatClosedInstancesStayAwake(t *testing.T) {
 			e.NowS++
 			f.Update(e, true, false)
 			f.Expect(p, fewest, 0)
-			f.CheckFloor(p, fewest, tight)
+			f.CheckFloor(p, fewest, spare)
 		}
 		return f, func() float64 { return e.Site.KW - f.Deepest(forecast.Allocation{}).At(forecast.HeldFromS).Mean }
 	}
-	_, roomyKW := play(false)
+	_, roomyKW := play(100)
 	assert.Greater(t, roomyKW(), 10.0, "a pool with instances to spare teaches nothing")
 
-	f, promisedKW := play(true)
+	f, promisedKW := play(0)
 	assert.Less(t, promisedKW(), roomyKW()/4)
 	assert.Equal(t, f.Errors.LooseShare, f.Errors.Clone().LooseShare)
 
