@@ -67,6 +67,8 @@ type pair struct {
 	dialer   socket.Dialer
 
 	gateLag, routerLag *straintest.Lag
+	// needless counts the packets that each of the gate's links has sent again, though they were only late.
+	needless atomic.Uint32
 }
 
 // newPair starts a gate that answers each claim and then keeps the stream open.
@@ -86,6 +88,10 @@ func newPairWith(t *testing.T, then func(*Stream)) *pair {
 			then(s)
 		}
 	}}
+	server.links.readPackets = func(net.Conn) (socket.PacketCounts, bool) {
+		needless := p.needless.Load()
+		return socket.PacketCounts{Resent: needless, Needless: needless}, true
+	}
 	go server.Serve(t.Context(), p.listener)
 	return p
 }
@@ -134,6 +140,31 @@ func TestASilentGateIsGivenUpUnlessItSaidThatItIsStrained(t *testing.T) {
 		_, err = client.Call(t.Context(), p.gate, &wire.Attach{}, &wire.Attached{})
 		require.NoError(t, err)
 		assert.False(t, client.Lost(p.gate))
+	})
+}
+
+func TestASilentGateIsWaitedForWhileItsPacketsHaveLatelyBeenHeldUp(t *testing.T) {
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		p := newPair(t)
+		var client *Client
+		for range 3 {
+			client = p.client(t.Context(), p.site.Identity(pki.Router, "router-0"))
+			_, err := client.Call(t.Context(), p.gate, &wire.Attach{}, &wire.Attached{})
+			require.NoError(t, err)
+		}
+		lostAfterSilence := func() bool {
+			p.listener.mute.Lock()
+			defer p.listener.mute.Unlock()
+			p.clock.Sleep(t.Context(), 3)
+			return client.Lost(p.gate)
+		}
+
+		p.needless.Add(1)
+		p.clock.Sleep(t.Context(), 1)
+		assert.False(t, client.GateStrained(p.gate), "proposals get their usual wait")
+		assert.False(t, lostAfterSilence())
+		p.clock.Sleep(t.Context(), 20)
+		assert.True(t, lostAfterSilence(), "once its stalls have ended")
 	})
 }
 

@@ -2,8 +2,8 @@ package gatelink
 
 import (
 	"log/slog"
-	"math"
 	"net"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -38,57 +38,35 @@ func loseOneIn(t *testing.T, stream *Stream, packets uint32) {
 	require.NoError(t, err)
 }
 
-// streaming has a gate stream to so many routers on real sockets. It returns the routers' ends, and then the gate's.
-func streaming(t *testing.T, routers int) (streams, served []*Stream) {
+func TestAGateSeesTheKernelSendPacketsAgain(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	site, clk, gate := pkitest.New(t), clock.New(1), reach.Gate{Name: "gate-0", HostPort: listener.Addr().String()}
 	lag := straintest.New(t, clk)
-	opened := make(chan *Stream, routers)
+	var served atomic.Pointer[Stream]
 	server := &Server{Identity: site.Identity(pki.Gate, gate.Name), Clock: clk, Strain: lag.Monitor, Log: slog.New(slog.DiscardHandler), Handle: func(s *Stream) {
-		opened <- s
+		served.Store(s)
 		for s.Send(&wire.Attached{}) == nil {
 			clk.Sleep(t.Context(), 0.02)
 		}
 	}}
 	go server.Serve(t.Context(), listener)
-	for range routers {
+	var streams []*Stream
+	for range 2 {
 		client := NewClient(site.Identity(pki.Router, "router-0"), new(net.Dialer), clk, lag.Monitor)
 		go client.Run(t.Context())
 		stream, err := client.Call(t.Context(), gate, &wire.Attach{}, &wire.Attached{})
 		require.NoError(t, err)
-		streams, served = append(streams, stream), append(served, <-opened)
+		streams = append(streams, stream)
 	}
-	return streams, served
-}
-
-func TestAGateSeesTheKernelSendPacketsAgain(t *testing.T) {
-	longtest.Only(t)
-	t.Parallel()
-	streams, served := streaming(t, 2)
 	await := func(want reach.LossReport) {
-		require.Eventually(t, func() bool { return served[1].Loss() == want }, time.Minute, 10*time.Millisecond, "%+v", want)
+		require.Eventually(t, func() bool { return served.Load().Loss() == want }, time.Minute, 10*time.Millisecond, "%+v", want)
 	}
 	await(reach.LossReport{Link: reach.Clean})
 	loseOneIn(t, streams[1], 25)
 	await(reach.LossReport{Link: reach.Losing})
 	loseOneIn(t, streams[0], 25)
 	await(reach.LossReport{Link: reach.Losing, Gate: true})
-}
-
-// While a gate gets no acknowledgements it sends packets again that have arrived, as it does when its host holds them up.
-func TestAGateWhosePacketsAreHeldUpAsksItsRoutersForPatience(t *testing.T) {
-	longtest.Only(t)
-	t.Parallel()
-	streams, served := streaming(t, 3)
-	require.Zero(t, streams[0].link.congestedTicks.Load())
-	require.Eventually(t, func() bool {
-		for _, packets := range []uint32{1, math.MaxUint32} {
-			for _, s := range served {
-				loseOneIn(t, s, packets)
-			}
-			time.Sleep(400 * time.Millisecond)
-		}
-		return streams[0].link.congestedTicks.Load() > 0
-	}, time.Minute, 10*time.Millisecond)
 }

@@ -3,6 +3,7 @@ package gatelink
 import (
 	"context"
 	"errors"
+	"net"
 	"sync"
 	"sync/atomic"
 
@@ -41,11 +42,14 @@ type vitals struct {
 	gateLoses *atomic.Bool
 }
 
+// packetReader is socket.Packets, or stands in for it on a network that has no kernel.
+type packetReader func(net.Conn) (socket.PacketCounts, bool)
+
 // countPackets judges a gate's link by what TCP has had to send again.
 // late is set if a resend has proved needless.
-func (l *link) countPackets() (loss reach.Loss, late bool) {
+func (l *link) countPackets(read packetReader) (loss reach.Loss, late bool) {
 	before := l.packets
-	if now, ok := socket.Packets(l.conn); ok {
+	if now, ok := read(l.conn); ok {
 		l.packets = now
 	}
 	needless := int(l.packets.Needless - before.Needless)
@@ -170,6 +174,8 @@ type links struct {
 	path atomic.Uint32
 	// losing is reach.LossReport.Gate.
 	losing atomic.Bool
+	// readPackets is the kernel's if it is nil as the watch begins.
+	readPackets packetReader
 }
 
 var errStopped = errors.New("this node is stopping")
@@ -191,6 +197,9 @@ func (s *links) add(l *link) error {
 
 // watch checks the links until ctx ends, and then closes them.
 func (s *links) watch(ctx context.Context, clk clock.Clock, own *strain.Monitor, shared reach.SharedFailure) {
+	if s.readPackets == nil {
+		s.readPackets = socket.Packets
+	}
 	lastS := own.AwakeS()
 	var pressedUntilS float64
 	var watched []*link
@@ -218,7 +227,7 @@ func (s *links) watch(ctx context.Context, clk clock.Clock, own *strain.Monitor,
 			if !l.judge(&shared) {
 				delete(s.open, l)
 			} else if l.liveness.AtGate {
-				loss, late := l.countPackets()
+				loss, late := l.countPackets(s.readPackets)
 				losses.Note(l, loss)
 				if late {
 					stalls.Late(l)
