@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/score"
@@ -40,4 +41,18 @@ func TestATierThatSlowsInACutMakesFewLateAndIsUsedAgain(t *testing.T) {
 	assert.Zero(t, countOf(score.Moved, report.Violations))
 	assert.Greater(t, loaded.tokens[320], loaded.tokens[220]/2)
 	assert.Greater(t, loaded.tokens[320], loaded.tokens[260])
+}
+
+// The links jam, the planner takes that for a slow tier, and gates give up the loads that would be late.
+func TestToolCallsThatReturnTogetherRunNoPromptTwice(t *testing.T) {
+	t.Parallel()
+	s := load(t, "agents", 0.05)
+	s.DurationS = 330
+	s.Events = []scenario.Event{
+		{AtS: 200, Curtail: &scenario.Command{CutKW: 40, ForS: 130}},
+		{AtS: 240, Agents: &scenario.AgentsEvent{HangShare: 0.5, ForS: 60}},
+	}
+	report := playAgents(t, s)
+	assert.Zero(t, countOf(score.Late, report.Violations))
+	knownbug.Expect(t, "AG2", func(t knownbug.T) { assert.Zero(t, countOf(score.Moved, report.Violations)) })
 }
