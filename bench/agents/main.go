@@ -6,6 +6,7 @@
 // The line has the baseline, each pool's normal power, the offer at the call and its mean before it, and the most that would have been firm.
 // Then come the cut at 10 s, at its least, at 60 s and on average. The rest are before the call and in the hold: busy large instances
 // (and at 10 s), long turns' hits and their mean seconds. tok is the time a token before it: the median, long answers' and the 99th percentile.
+// -where adds a table of what the large pool's instances and the long turns spend their time on.
 package main
 
 import (

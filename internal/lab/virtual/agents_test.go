@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/knownbug"
+	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
+	"github.com/ebbgate/ebbgate/internal/lab/rival"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/score"
 	"github.com/ebbgate/ebbgate/internal/lab/virtual"
@@ -104,4 +106,20 @@ func TestALoadFromATierIsNotTakenForASlowEngine(t *testing.T) {
 	s.DurationS, s.Events = 600, nil
 	report := playAgents(t, s)
 	assert.Zero(t, countOf(score.Moved, report.Violations))
+}
+
+func TestGatheringAgentsKeepsThePowerAndTheTailOfSpreading(t *testing.T) {
+	t.Parallel()
+	s := load(t, "agents", 0.1)
+	s.DurationS, s.Events = 300, nil
+	policy, err := rival.Named("spread")
+	require.NoError(t, err)
+	spread, err := virtual.Run(t.Context(), s, virtual.Options{Policy: policy, StopAtEnd: true})
+	require.NoError(t, err)
+	own, err := virtual.Run(t.Context(), s, virtual.Options{StopAtEnd: true})
+	require.NoError(t, err)
+	assert.Less(t, own.Normal.PoolKW[larkspur.Large], 1.01*spread.Normal.PoolKW[larkspur.Large])
+	ownS, spreadS := own.Latency.Before[larkspur.Large].PerTokenS, spread.Latency.Before[larkspur.Large].PerTokenS
+	assert.Less(t, ownS.P50, 1.1*spreadS.P50)
+	assert.Less(t, ownS.P99, 1.5*spreadS.P99)
 }
