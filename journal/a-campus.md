@@ -107,7 +107,7 @@ The ledger now allows 5,400 gates a second, and with cores enough that is what c
 
 **A command misses its 0.2 s.** With a command's first plan, a fifth of all gates were sent a whole plan, so that a restarted router can learn of the cut from any of them. That is 2,400 at a campus. Their turns now begin one plan later.
 The other change is [the plan on several cores](#reports-and-a-plan). We did not measure the two apart, and the runs vary by more than they gained.
-About 0.1 s passes before the plan is out: a quorum's disks, any plan under way, and a plan with every horizon. The other 0.2 s are 12,480 writes and reads on a machine that the stand-ins keep two thirds busy, and that stalls them for up to 0.26 s. Only separate machines can show what a site would take.
+About 0.1 s passes before the plan is out: a quorum's disks, any plan under way, and a plan with every horizon. The other 0.2 s are 12,480 writes and reads on a machine that is two thirds busy, and that stalls the stand-ins for up to 0.26 s. Only separate machines can show what a site would take.
 
 ## A drill of 12,000 real gates
 
