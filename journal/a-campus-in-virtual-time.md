@@ -21,7 +21,8 @@ Each row adds to the last. They are single runs on a busy machine, whose neighbo
 | **Conversations wait in a heap.** A sorted list made drawing the traffic quadratic, and it is drawn twice | Counting a campus's requests had not ended after 170 s, and takes about 25 |
 | Huge pages for the heap | **Not kept.** Nothing at one unit, and perhaps a tenth at twelve, in one pair of runs. The long runs below had them |
 
-On an idle EPYC, a unit's first 240 s took 39 to 46 s, where they had taken 51 to 63. **Larkspur's drill gained nothing:** it has no caches, and its profile is flat, with reports a third of it and no function over 6% by itself.
+On an idle EPYC, a unit's first 240 s took 39 to 46 s, where they had taken 51 to 63. **Larkspur's drill gained nothing.** Three runs each, side by side on a busy machine, took 94 to 95 s on 0.7.0, 114 to 117 before this work, and 116 to 119 after it, with that time's other changes.
+It has no caches, and its profile is flat, with reports a third of it and no function over 6% by itself.
 
 ## Where the time goes
 
