@@ -11,20 +11,20 @@ With no controller its leases lapsed in 4 s. Split in two, it kept 65%. And an a
 ## The least dip that physics allows
 
 An instance reads 12,500 tokens a second, at 2,780 W. It draws 486 W idle, and about 1,800 with any answer. A silent link is given up after 0.6 s, which leaves 2.4 s of the gap.
-The hold keeps 440 instances awake, and each of those can spare about 0.8 s for reading before its own young answers are late. The tokens are counted from the runs' engine logs.
+The hold keeps 440 instances awake, and each of those can spare about 0.8 s for reading before its own young answers are late. The tokens are counted from the engine logs of the small runs, so the bounds are good to about a tenth.
 
 | Fault | To read again | Instances that must wake | Least cut for those 2.4 s | Measured, least second |
 |---|---|---|---|---|
 | Cut off from all peers | 42 million tokens, or 3,300 s | 1,240 of 1,310 | -670 kW, or -29% | -22 to -25% |
 | One of three peers is lost | A third of that, which others can read. But contexts of over 27,000 tokens need an idle instance, and only home has any | About 130 | 87% | 83% |
-| Split in two | Half of the answers at home: 11 to 15 million | 240 to 360 | 59 to 70% | 62 to 76% |
+| Split in two | Half of the answers at home: 11 to 15 million | 240 to 360 | 58 to 71% | 64 to 77% |
 | A receiver loses power | Its own clients' 3,300 s, at the nearest sites | None: they are awake | 320 kW more in a 10 s mean, where a limit leaves 235 | |
 | Controllers are down | Nothing | None | 100% | 97% |
 
 The first row does better than its bound because reading goes on for longer than 2.4 s, beside new work. New requests bring another 280 s of reading each second, so **the site is full for about a second, and must refuse some.**
-So no placement keeps 80% through the first seconds of a split, or 90% at the site that loses a peer. A third of the fleet's links is less than a tenth of an area's cut.
+So no placement keeps 80% through the first seconds of a split, or 90% at the site that loses a peer. An area dips less, since its other sites hold.
 
-Nothing physical keeps the instances awake afterwards. Answers that outlast 30 s are 30% of those tokens, and fit on 400 instances, where the site alone needs 1,040. Those that outlast two minutes are 5%, and fit on 90.
+Nothing physical keeps the instances awake afterwards. Answers that outlast 30 s are 30% of those tokens, and fit on 400 instances, where the site alone needs 1,040. Those that outlast two minutes are 5%, and fit on 75.
 
 With [rest](resting-machines.md), the awake instances are 1.1 times what the site's own work needs, which is 60% of them. They can read 2,500 s within the gap, against 3,300 and the new work.
 **A site cannot both rest that deeply and take all its work back on time.** That is the largest miss that is left.
@@ -48,6 +48,7 @@ It goes further forward when its chance of keeping an instance awake by itself i
   Some were late only because a tool call was being withheld. Those arrived with no time left, and so kept their instances from reading anything else.
 - **Tight packing starved the longest contexts.** They wait 0.7 s, to outlast a packet that is lost twice, and one then found no empty instance for 4 s.
   No lost packet silences two peers at once, so they now leave after 0.4 s in that case. The worst gap went from 4.5 s over its reading to 0.5. With one peer lost they still wait, and are 0.6 to 1.0 over.
+  At a fifth of the size one or two in a run are still 3 s or more over. The two that we looked at started 3 s after the fault, probably having waited for an instance that cached them.
 
 What keeps the last 8% at this size is long answers that began while the site was alone. With no moved answer, 31 instances would have been awake, for 33. The whole cut needs 22.
 
@@ -62,10 +63,12 @@ A lost site's clients all go to the nearest sites, which read what they could an
 | Answers that have 0.5 s to spare | Refused | Beside room | Displaced by guests | Highest receiver, of its limit | The area's least cut |
 |---|---|---|---|---|---|
 | Stay | 100 | 37 | 106 | 101.6% | 85% |
-| **Go on to other areas' reserves** | 4 | 0 | 3 | 101.2% | 82% |
+| All go on to other areas' reserves. Commit "Pass a lost site's answers on to other areas, if they have the time" | 4 | 0 | 3 | 101.2% | 82% |
+| **Only those of over about 4,000 tokens, from a site under a standing limit** | 8 | 1 | 7 | 101.5% | 84% |
 
-The cut pays 3 points, since the called sites' answers want the same instances. Passing on two thirds, also to neighbours, gave the same limit at a twentieth of the size, and was not committed.
-What still passes the limit is the long contexts, which have no time to travel, and the lost site's new requests, for which packing takes some seconds to make room.
+On short contexts the second rule passed on nearly everything, and the one site that had room then refused 23 of its own requests. It also sent work away from sites that could easily have read it.
+Letting a site in a cut pass them on was measured only on short contexts, where it changed nothing but the noise, and that failed a test of status by chance. So it was left out.
+What still passes the limit is probably the long contexts, which have no time to travel, and the lost site's new requests, for which packing takes some seconds to make room.
 
 ## No controller
 

@@ -34,4 +34,6 @@ These are ten seeds from 91000. Both rules offer 153 kW, and complete the same r
 
 Those answers must go on within 3 s, so their reading cannot be put off, and the trial was not kept. On three seeds each, cutting off a fifth of the machines left at least 111 kW, and parting half of them from two routers 103.
 
+**Since then,** the dip has been [bounded by physics, and its aftermath shortened](../riding-through-faults.md). Leases now outlive controllers, and parts move after 2 s.
+
 **Test.** `TestAnAreasCutHoldsAsOneSiteLosesItsLinks` is expected to fail.

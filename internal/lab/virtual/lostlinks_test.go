@@ -4,12 +4,14 @@ package virtual_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/knownbug"
+	"github.com/ebbgate/ebbgate/internal/lab/score"
 	"github.com/ebbgate/ebbgate/internal/lab/virtual"
 )
 
@@ -33,4 +35,15 @@ func TestASplitSiteGoesOnSendingTheWorkOfBothHalvesAway(t *testing.T) {
 	cutKW := south.BeforeKW - slices.Max(south.Report.PowerKW[115:150])
 	t.Logf("%.1f kW", cutKW)
 	assert.GreaterOrEqual(t, cutKW, 0.9*60)
+}
+
+func TestASiteThatRestsMachinesRefusesNobodyWhenItsWorkComesHome(t *testing.T) {
+	t.Parallel()
+	resting := strings.NewReplacer("rate: 90", "rate: 40", "mean: 1500", "mean: 3500", "mean: 250", "mean: 600", "max: 600", "max: 1200")
+	m := fleetOf(t, resting.Replace(busySite)+"rest_machines: in_cuts\n",
+		"{at_s: 60, site: south-1, curtail: {cut_kw: 100, for_s: 3600}}", "{at_s: 160, isolate: [site/south-1], from: sites}")
+	report := playFleet(t, m, "", virtual.Options{NoHistory: true})
+	assertNothingLostOrMisplaced(t, report)
+	require.NotNil(t, report.Sites[0].Report.Rests)
+	knownbug.Expect(t, "F7", func(t knownbug.T) { assert.NotContains(t, report.Summary(), string(score.NeedlessRefusal)) })
 }
