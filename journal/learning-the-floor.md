@@ -37,6 +37,7 @@ With a round trip of 50 ms it learned under 2% of the large pool, and the offer 
 
 That last rule was wrong for a small cut whose steering swings between the fewest instances and nearly all. Two thirds of its plans counted as tight while every instance stayed busy, so a test's offer fell from 108 kW to 49.
 Taking the spare instances' power off the error mends that, and learns as much on the slow network: beyond reach, the median offer from 60 s on was 452 kW where the last rule gave 454, for a cut of 452.
+In a cut of the whole first offer it learns less: the offer was 436 kW, for 424 with the earlier rule and 463 with none.
 
 ## What stands in the way
 
