@@ -51,3 +51,25 @@ The cost is that the site stays well under the looser ceiling, at 89% of it on a
 
 On seeds 101 to 105, all 25 ceilings were then met at their start. The highest first second was 98.9% of its ceiling, nobody was late or refused, and status was honest.
 A ceiling that needs rests begins 5 minutes ahead with every lever, though only the rests need that long. So the site averaged about 81% of each of the first two ceilings, which lasted 400 s. Beginning only the rests early would mend that, and was not tried.
+
+## A check by a new user
+
+Someone who had not written this loaded schedules into `ebbgate up` with six machines, rests, a feed, a standing ramp and a ceiling of eight hours, and killed the leader in the first ceiling.
+Each of the 5,128 requests that had ended was whole. Bad bodies over HTTP, a repeat, a reused id and a 501st ceiling each got a clear error. The host was too busy to judge lateness.
+
+Rewriting the sample files found nothing, since it keeps their headings. Typing 35 tables as other people might lay them out found these, each **read wrongly with no error**:
+
+| The file had | It was read as | Now |
+|---|---|---|
+| Ends under `stop_time`, or times under `End Date` | No ends, so each ceiling reached to the next | Read |
+| `end date` beside `end time` | A ceiling of two days lasted two hours | Read |
+| `Curtailment (MW)`, with 0 for no cut | A ceiling of 0 kW | An error |
+| A `duration` column, or one empty end | Reaching to the next row | An error |
+| `--date`, and rows past midnight | The morning before | An error |
+| A `cancelled` row, or rows for two sites | Ceilings of this site | An error |
+
+The running site showed three more:
+
+- **A ceiling that was just out of reach got 69 s of notice, and not 300.** With no forecast that met it, its lead was the time for most of the quick levers' fall. So the deepest ceilings got their rests last, and this one, of 22 kW, was still 3.5 kW over just after its start.
+- Every ceiling that needed rests was said to be out of reach, and made health `degraded`. The warning went by the firm figure, which leaves rests out. A call for an area still does.
+- A schedule could replace one for another feed. A revision that forgot `--feed` would have lifted that feed's ceilings, and laid them on the whole site.

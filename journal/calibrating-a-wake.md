@@ -25,4 +25,6 @@ I first took each tiny request for one step, and got 236 W. The simulated engine
 The extra stage runs only if the sweep has seen a wake, or a trace of a short linger. With no wake, a linger of 2 s left such a trace in three of six tries, by the sensor's phase, and one of 3 s in all six.
 Running it always would add half a minute to every calibration, and could give an engine with no linger a false one on a noisy host.
 
+Over HTTP, on a host with four times as many busy threads as cores, a later check got 150 ms for the wake on both engines. The small one's linger was 55 W for 2 s. The large one's was 214 W for **1 s**, whose cause was not traced. That second is 0.2 kJ.
+
 The wake's own energy is in no profile. The planner's correction from sensors has to cover it, and [the offer was true](../docs/calibration.md#accelerators-that-drop-their-idle-clock) in all six runs that called it.

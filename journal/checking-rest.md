@@ -1,6 +1,6 @@
 # Checking rest on real processes
 
-An independent check of [resting machines](../docs/resting.md), at `5e39c788`. It found one overstated figure, which is fixed, and four faults that are open.
+An independent check of [resting machines](../docs/resting.md), at `5e39c788`. It found one overstated figure and four other faults. [All have since been mended](mending-rest.md), and the mends have had no independent check.
 
 ## What was promised
 
@@ -36,7 +36,7 @@ At each of 42 shutdowns, the machine's engines had no request running or waiting
 
 **A rest loses the finished answers of private keys.** A gate [keeps those for 2 minutes](../docs/clients.md#resuming-in-your-own-client), but passes on only those of callers' keys, and confirms that it is clear all the same.
 Forty clients took half of a finished answer, and resumed with `Last-Event-ID` after 90 s. A cut began meanwhile. Of the 20 that sent no `ebbgate_received`, 10 got a 502 with `answer_failed`. The 20 that sent it got their whole text, and with no cut all 40 did.
-Output that cannot be continued should fail even with that field, but that was not run. Passing such an answer on would not be enough, since its handle names the gate. A gate could wait for them to lapse, but that takes longer than the 60 s that it has to clear. This has no test yet.
+Output that cannot be continued should fail even with that field, but that was not run. Passing such an answer on would not be enough, since its handle names the gate. A gate could wait for them to lapse, but that takes longer than the 60 s that it has to clear.
 
 **`own_cut_kw` counted rests that the meter did not show.** With the hung shutdowns, status gave "Engines' cut" as 15.0 kW, for a true cut of 2.3. A machine's expected fall goes into the work, and what the meter does not show goes into the floor, which this figure leaves out.
 It now takes off what the floor has risen by since those machines settled, up to their fall. The same run then gave 2.9, 3.7 and 4.3 kW, for true cuts of 2.6, 3.1 and 3.2. The cost is that a rise in other load beside resting machines lowers the figure.
@@ -46,7 +46,7 @@ The controllers were killed 25 s later. Two machines were still off after 7 minu
 The window lasts until the last machine is ordered on, and the last few wait for the others to come back.
 
 **A release wakes machines through a feed's ceiling.** A metered feed of two machines, one of them off, was given a ceiling of 7.5 kW, and drew 4.4. The site's command was released, and 2 s later that machine was switched on, though the reserve did not need it.
-The feed then drew 8.9 kW, and its idle power alone was over the ceiling. Status reported the shortfall. Wakes weigh only the site's limits, and no machine rests for a feed's, so nothing would undo it. The feed's meter was a mock that added up its machines. This has no test yet.
+The feed then drew 8.9 kW, and its idle power alone was over the ceiling. Status reported the shortfall. Wakes weigh only the site's limits, and no machine rests for a feed's, so nothing would undo it. The feed's meter was a mock that added up its machines.
 
 **A machine that is cordoned while off stays off (RS2).** It was still off 600 s after the release, with `rest_machines: never`, and its rest was still being renewed. Status listed it as off, with a time to wake that kept moving, and gave no warning about it.
 It counts no instances, so no pool ever lacks it. That may suit an operator who is mending it, but the manual says only that a cordoned machine is not rested.

@@ -117,6 +117,7 @@ Each bug's own file has more.
 
 ## From reading alone
 
+- A scheduled call for an area is said to be out of reach if it needs machines to rest, since sites tell each other only their firm depth.
 - If the controllers lose power too, a baseline counts [those seconds as idle](bugs/X8403-dark-machines-count-in-a-baseline.md), so at a real site it could be too high.
 - With no meter or sensors, a hung engine counts as idle if its gate restarts in a cut and the leader then changes (X8408).
 - A ceiling's interval may be `short` with the meter under it. None of 240 was, in a test with random steps of other load.
