@@ -57,7 +57,7 @@ A ceiling that needs rests begins 5 minutes ahead with every lever, though only 
 Someone who had not written this loaded schedules into `ebbgate up` with six machines, rests, a feed, a standing ramp and a ceiling of eight hours, and killed the leader in the first ceiling.
 Each of the 5,128 requests that had ended was whole. Bad bodies over HTTP, a repeat, a reused id and a 501st ceiling each got a clear error. The host was too busy to judge lateness.
 
-Rewriting the sample files found nothing, since it keeps their headings. Typing 35 tables as other people might lay them out found these, each **read wrongly with no error**:
+Rewriting the sample files found nothing, since it keeps their headings. Typing some thirty tables as other people might lay them out found these, each **read wrongly with no error**:
 
 | The file had | It was read as | Now |
 |---|---|---|

@@ -9,39 +9,75 @@ But it kept its state in one leader's memory, its gates went on reporting while 
 
 ## Results
 
-Nobody was late or refused in any row. Fleets are one called southern site and three receivers, at a twentieth of the size, with no flexible work. Sites steer to what is asked, so "enough for" is not their limit. The day is of the code just after `ab08472e`, and the rest of `5f5e26de` or later.
+Nobody was late or refused in any row, and every first step was firm. Sites steer to what is asked, so these are not their limits. The whole fleet is `fleet_trace.py --no-flex --rest` at a fifth of the size, and its figures are the sums of the three southern sites.
 
-| Run | Goal at 5 minutes | Result |
+| Run | Seed | Goal from 5 minutes | Mean | Least 10 s |
+|---|---|---|---|---|
+| The whole fleet, ready | 1, before the fixes for large sites | 12,000 | 12,168 | 12,130 |
+| The same | 2 | 12,000 | 12,175 | 12,146 |
+| Saving | 1 | 8,400 | 8,522 | 8,486 |
+| Saving, with `host_factor: 0.66` | 1, before the fixes for large sites | 8,400 | 8,514 | 8,483 |
+| Larkspur alone, at **full size** | 1 | 4,000 | 4,054 | |
+
+On seed 2, one site's long turns lost over 10 points of hits. **Five seeds of the whole fleet, and the fleet at full size, have not been run.** A fifth took an hour of CPU and 6 to 10 GB on a crowded host, so full size needs about 30 GB.
+
+These are older, of `5f5e26de` or later, at a tenth of the size:
+
+| Run | Goal | Result |
 |---|---|---|
-| Ready site, seeds 2 and 3 | 4,000, after 1,860 and 2,300 | All three steps met. Enough for 4,060 on both |
-| Saving site, the same | 2,800, after 700 and 1,100 | All met. Enough for 2,840 and 2,860 |
-| Ready, with `host_factor: 0.66`, seed 2 | The same | All met. Enough for 4,060 |
-| Saving, likewise | The same | **The last step missed,** at a mean of 2,798 |
-| Agents with a shared tier, at a tenth of the size, seeds 1 and 2 | 2,600 | A mean of 2,640 on both, and a least 10 s of 2,600 and 2,580. Long turns lost 2 and 4 points of hits |
+| Agents with a shared tier, seeds 1 and 2 | 2,600 | A mean of 2,640 on both, and a least 10 s of 2,600 and 2,580. Long turns lost 2 and 4 points of hits |
 | Agents with no tier, seed 1 | None | 900, with 7 machines of 100 off |
-| Larkspur's whole day with `always`, at a twentieth | A mean of 2,450 | **4,047,** against 4,727 with no rest. Each machine rested 2.1 times, and 5 of 50 ended stuck |
-
-On seed 3 the long turns that stayed at the called site lost 11 and 19 points of hits, and on seed 2 from 1 to 8.
 
 **A fault in a rest costs more.** A ready site that was cut off from all its peers, five minutes into its deepest step, refused 1,001 requests and had 295 late. With no rests it refused 340 and had 203 late. The prototype's ratio was 1.8.
 Of 15 runs of one site with 25 random faults each, one broke a promise: it refused 26 requests and had 12 late, while a router and a tenth of the machines were cut off.
 
 ### The release
 
-These are of Larkspur alone at a twentieth of the size, against the same traffic with no command. Nobody was late or refused. The goal is at most 1% over.
+These are of Larkspur alone, against the same traffic with no command. Nobody was late or refused. The goal is at most 1% over. This table and the next are from just before [the fixes for large sites](mending-rest.md#at-full-size-nothing-rested).
 
-| Site and hold | Wakes that failed | Most over the uncut power, in 10 s and 60 s means |
-|---|---|---|
-| Ready, 4,000 kW for four hours | 12 of 34, at a set rate of a fifth | Always under |
-| Saving, 2,300 kW for four hours | 12 of 35 | Always under |
-| Saving, for 15 minutes, seed 1 | None | **2.4% and 1.0%** |
-| The same, seed 2 | None | **3.4% and 2.7%** |
+| Site and hold | Size | Wakes that failed | Most over the uncut power, in 10 s and 60 s means |
+|---|---|---|---|
+| Ready, 4,000 kW for four hours | 0.05 | 7 of 32 | Always under |
+| Saving, 2,300 kW for four hours | 0.05 | 9 of 32 | Always under |
+| Ready, for 15 minutes | 0.1 | None | 0.6% and 0.2% |
+| Saving, for 15 minutes, three seeds | 0.1 | None | 0.96% and 0.5% |
+| The same | 0.1 | 10 to 17 of 64 | Always under |
 
-A machine draws more while it boots than when idle, so the last few stay off until the others are back. That keeps the boots themselves within the goal.
-The misses come ten minutes later, for about a minute, as the first machines return: on seed 2 the large pool then opens 21 instances where it had 17. I suspect that its latency loop winds up while the pool has no instance to spare. Stuck machines draw less, and hide it.
+A machine draws more while it boots than when idle, so the last few stay off until the others are back. Boots may add 0.25% to the site's power.
+With 0.5%, at a twentieth of the size, a saving site was 1.6% and 0.6% over, and earlier 3.4% and 2.7%. At that size one large instance is half a percent, and two runs differ by that much by chance. Stuck machines draw less, and hide it.
 
-The saving site's hold was 12% too deep (RS1). Rests are sized to meet the cut within 150 s, with no credit for their cooling, and a saving site has too few instances awake to draw the difference.
-Crediting half of the cooling should remove most of that, but it would spend the fleets' margin at five minutes, which is only 1 to 2%. It has not been tried.
+### A flexible connection's terms
+
+Each row is of seeds 1 to 5, at a twentieth or a tenth of the size.
+
+| Run | Result |
+|---|---|
+| Six ceilings, from 45% to 93% of the uncut power, with rests; and `limits/day-ahead` | All 60 met at their start. No 10 s mean was over |
+| Each depth on offer, called alone, at a ready site and a saving one | Delivered from its time. The least 10 s mean was 99.3%, and every mean over 100%. A saving site offers next to nothing at 10 s |
+| A ramp of 4 kW a second after a rest; `limits/ramp`; and a surge by half | Kept in all 15 |
+| `idle_clock: low`, on three workloads | No answer moved, of 1.1 million. One run of 1,749 conversations' turns refused 7, and 6 with the clock high |
+
+Nobody else was late or refused. On some seeds a saving site's status was over 10% low at 10 s, as it is with no rests.
+
+## Where the time goes
+
+Larkspur at full size is asked for 4,000 kW with no notice, and released after 400 s. 586 machines rest. Times are seconds from the call, or from the release, as the leader saw them.
+
+| Phase | Half | 90% | Last | Mean time in it | Spent on |
+|---|---|---|---|---|---|
+| Closed | 30 | 31 | 88 | 30 | Waiting for the cut's hold |
+| Empty, and recorded | 35 | 36 | 93 | 5 | Waiting, lest a moment's need rest one. None still had an answer |
+| Ordered off | 51 | 66 | 96 | 10 | 1 s to confirm, and the rest waiting for its stage |
+| Read as off | 114 | 129 | 159 | 63 | Shutting down for 60 s |
+| Ordered on | 83 | 150 | 167 | 84 | Waiting for its turn, at a fifth of the machines a minute |
+| Serving | 686 | 798 | 874 | 609 | Booting and loading. 15 never returned |
+
+**The cut was whole after 138 s, and the limit is about 70:** 10 s for enough machines to empty, and 60 to shut down. So it is within twice the limit. Up to the 90%, machines spent 58% of the time shutting down and the rest waiting for the leader. The last were last because the leader chose them later, as its forecast moved.
+Each wait keeps status honest, as [below](#proving-the-fall): the 30 s protect the figure that is promised for the hold, and the stages let the meter catch up.
+
+**All were back after 874 s, and the limit is about 850:** at most a quarter may begin in a minute, and the slowest boot takes 720 s. The last were slow boots that began late.
+
+In the fleet at a fifth of the size, half were off 130 to 145 s after the call, and the last after 145 to 160 s. Its deepest step is given only after 60 s.
 
 ## What makes it safe
 
@@ -96,7 +132,7 @@ The shares are the design's: 1.1 times the site's own work, 20% and a rack, and 
 |---|---|
 | Wake by a 30 s mean, and rest only down to a peak | A need wanders by a tenth or more at this size, and each wake costs a cut its machine's power |
 | In a cut that peak is of 5 minutes | With 10, a drill's cold start was still in it. A saving site then held 2,440 kW at five minutes, and not 2,860 |
-| With `always` it is of 45 minutes | With 10, four machines of 50 were stuck within six hours, against one with 45. It kept 9% more machines awake, for 2% more power |
+| With `always` it is of 20 minutes, and 5% more | [See below](#what-stands-in-the-way) |
 | The offer uses the reserve of the deepest cut | With that of the present traffic, a site offered 3,100 kW and delivered 4,080 |
 | A machine wakes under a limit only if no answer is degraded for it | By order of harm alone, a ceiling that rose woke 20 machines and moved 97% of flexible work to pay for them |
 
@@ -115,18 +151,40 @@ The floor is now a quarter more than that share, and cannot fall in a cut. They 
 
 ## What stands in the way
 
-**The day's goal is out of reach on Larkspur's machines, with this reserve.** Each has one large instance and four small ones, so every large instance that stays awake keeps eight accelerators and a whole host on. The prototype's machines had two large instances or eight small ones.
+**The day's goal of 2,450 kW is out of reach on Larkspur's machines, with this reserve.** Over the whole day at a twentieth of the size, `always` draws **3,926 kW**, where it drew 4,047 and 0.7.0 draws 4,727. Nobody was late or refused, of 8.8 million.
+Each machine has one large instance and four small ones, so every large instance that stays awake keeps eight accelerators and a whole host on. That is 77 kW at full size for each machine of these 50. The steps are arithmetic on that run's record:
 
 | Mean over the day | Machines of 50 | kW |
 |---|---|---|
-| The large pool's need, by arithmetic | 16.4 | About 2,150 |
-| 1.7 times that, by arithmetic | 27.9 | About 3,050 |
-| The reserve: 1.7 times the ten minutes' peak, a rack, and the site's own bursts, by arithmetic | 34.3 | About 3,550 |
-| Measured, with the 45 minutes' peak, and machines that are waking or stuck | 37.1 awake | 4,047 |
+| The work's own power, and every machine off | 0 | 963 |
+| The large pool's need | 16.1 | 2,205 |
+| 1.7 times that | 27.4 | 3,079 |
+| 1.7 times its peak of ten minutes | 31.2 | 3,367 |
+| And a rack. **This is the reserve** | 33.2 | 3,521 |
+| Machines that have yet to rest after a peak | 35.5 | 3,696 |
+| 0.8 that are waking, and 2.4 that are stuck. Four of 117 wakes failed | | 3,926 |
 
-On the prototype's machines (`12f0e8cd`), the same day drew 2,854 kW, and nobody was late or refused. So the layout explains three quarters of the miss. The prototype's 2,313 was at twice this size, with no stuck machine, no allowance for the site's own bursts and a peak of only ten minutes.
+The prototype's 2,313 kW does not contradict this. It had the same rule for the reserve, and differed in three ways:
 
-What might close the gap is to count on flexible work moving to the small pool in a burst, since most of the awake small instances are idle. That degrades answers with no command, so it needs an operator's leave.
+| Difference | Measured here |
+|---|---|
+| Its machines had two large instances, or eight small ones | At a tenth of the size, over the first 4.5 hours, **2,411 kW** against 3,213 |
+| It ran at a tenth of the size. A need includes room for prompts that come together, which grows only as the root of the traffic | Over the first 8.75 hours, 3,513 kW against 3,903. At 03:00 the work fills 213 instances in 1,000, and the need is 298 at a twentieth and 259 at three tenths |
+| No wake failed, and the day was in six parts | Stuck machines cost 159 kW |
+
+Those first hours draw about a tenth less than the whole day, so on the prototype's machines this code would draw about 2,650 kW.
+Size alone cannot close the gap on Larkspur's: at 03:00, 1.7 times the need at three tenths is already 2,660 kW, with no peak and no rack.
+
+Only the last two steps of the first table are ours. Machines woke in the roster's order, which filled some racks and so raised the reserve; they now rest and wake evenly. The rest is a trade, here replayed on the day's recorded need:
+
+| Rest down to | kW | Wakes a machine | Time under 1.7 times the peak, while wakes are on their way |
+|---|---|---|---|
+| The peak of 10 minutes | 3,707 | 5.5 | 26% |
+| **5% over that of 20** | 3,745 | 2.4 | 11% |
+| 2% over that of 45, as before | 3,857 | 1.6 | 7% |
+| That of 20, with no rack. Rejected, since the reserve may not shrink | 3,556 | 3.3 | 34% |
+
+What would close much of the gap is to count on flexible work moving to the small pool in a burst, since most of the awake small instances are idle. That degrades answers with no command, so it needs an operator's leave.
 
 **A lost fleet brings its contexts home uncached.** The reserve counts the work, and not the reading of all its contexts at once, for which a site with every machine on uses its idle instances.
 
