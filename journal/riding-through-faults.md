@@ -106,15 +106,15 @@ It is now relied on for 80%. The area then runs up to 12% deep for as long as th
 ## At a fifth of the size
 
 [The results](../docs/results.md#a-fleet-through-faults) are from seeds 1 to 5, or the first of those. Only seed 1 had been used before, at a twentieth. Each row was run on the commit that last changed its mechanism, and other work on the planner came in between.
-The goal was five seeds of every fault, with and without rest. A run takes 7 to 25 CPU-minutes, and there was time for 24 of those 60.
+The goal was five seeds of every fault, with and without rest. A run takes 7 to 25 CPU-minutes, and there was time for 25 of those 60.
 
 | Goal | Measured | What stands in the way |
 |---|---|---|
 | Cut off: 1,180 kW from 30 s later | Met on five seeds, and with rest on two | |
 | The whole cut 60 s after the links return | Three of five. The others had 98 and 99%. With rest, 87 and 97% | Long answers that began while the site was alone. With rest, too few instances to sort answers on |
-| Some links or a receiver lost: 90%, and no limit passed | Every 10 s mean kept 93%. Single seconds fell to 84%. A loss of power passed a limit by 1.5% | Long contexts need idle instances, which only the called site has |
-| A shortfall is made up within 10 s | Met, to within 4% of where the other site settled | |
+| Some links or a receiver lost: 90%, and no limit passed | Every 10 s mean kept 93%. Single seconds fell to 84%. A loss of power passed a limit by 0.9 to 2.1% | Long contexts need idle instances, which only the called site has |
+| A shortfall is made up within 10 s | Met, to within 5% of where the other site settled | |
 | Controllers down: 90% | Met | |
 | A split: 80%, and whole 15 s after it | Under 80% for 2 or 3 s, and whole in time. With rest, over 80% but not whole | The reading itself. With rest it was not traced |
-| Nobody refused beside room | Met without rest, but for one request after a loss of power. With rest, 2,400 to 2,800 when cut off | The scorer counts machines that are off as room. A site would have to rest almost none |
-| No gap over 3 s unless unavoidable, and then by at most 0.5 s | Missed: the worst in a run is from 0 to 8 s over. A loss of power left 17 others late, and a split 1 to 5 | Noticing takes 0.4 s at best, and clients take 0.9. In a split the scorer calls no gap unavoidable if the fault names the router's side |
+| Nobody refused beside room | Met without rest, but for one request in three losses of power, in which guests also displaced 8. With rest, 2,400 to 2,800 when cut off | The scorer counts machines that are off as room. A site would have to rest almost none |
+| No gap over 3 s unless unavoidable, and then by at most 0.5 s | Missed: the worst in a run is from 0 to 8 s over. A loss of power left 14 to 17 others late, and a split 1 to 5 | Noticing takes 0.4 s at best, and clients take 0.9. In a split the scorer calls no gap unavoidable if the fault names the router's side |
