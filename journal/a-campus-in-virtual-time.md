@@ -3,7 +3,25 @@
 The goal is one run of twelve units, with a shared tier and rest, in under an hour on 32 cores. We had estimated 6,300 to 7,700 s on one thread, and over 38 GB. One machine of ours could not hold that, so the question needed a larger one.
 All figures are from simulated accelerators, and no step below changed a record of any golden run.
 
-**It takes about 3 s for each simulated second, and 11 GB. So the 1,505 s of the scenario would take about 75 minutes on a shared machine, and the goal is missed.** The first 750 s took 1,908, in a run that was then stopped.
+**No run has reached its end, so the goal is missed, and there is no score.** Two were stopped when their machine was needed. Each shared its 32 cores with a load of 30 to 100.
+The first 750 s took 2,112 s and 8.8 GB, at 2.5 s for each simulated second before the call and 5 as rests began. At those rates the scenario's 1,505 s would take 75 to 100 minutes.
+
+```sh
+ebbgate drill bench/campus/agents.yaml --virtual --scale 12 --out out
+```
+
+| Status's figures, kW, on one seed | Goal | The campus | Twelve times a unit, on the same build |
+|---|---|---|---|
+| On offer at the call | 12,000 | **10,166** | 9,876 |
+| Cut at 30 s | 12,000 | 12,324 | 12,600 |
+| At 60 s | 13,800 | 14,072 | 14,280 |
+| At 90 s, as rests begin | 13,800 | **10,487** | 11,100 |
+| At 120 s | 13,800 | **12,884** | 12,240 |
+| At 150 s | 31,200 by 300 s | 31,561 | 31,812 |
+
+True power went from 77,760 kW at the call to 65,848, 64,060, 67,767, 65,184 and 46,252. We did not read the cut at 10 s, nor how many were late.
+So a campus does what twelve units do, and shares a unit's two faults: its offer is low, and its cut dips as rests begin. A run in which no machine rested had 14,265 kW at 90 s.
+These runs were made before turns gathered between cuts, which adds about 60 kW to a unit's offer.
 
 ## What was tried
 
@@ -26,7 +44,7 @@ It has no caches, and its profile is flat, with reports a third of it and no fun
 
 ## Where the time goes
 
-Each column is 150 simulated seconds of the campus, with 6,700 requests a second, on a machine with a load of 33 to 53 on its 32 cores.
+Each column is 150 simulated seconds of the campus, with 6,700 requests a second and no machine resting, on a machine with a load of 33 to 53 on its 32 cores.
 
 | Seconds of CPU | Before the call | From the call |
 |---|---|---|
