@@ -3,8 +3,8 @@
 The goal is one run of twelve units, with a shared tier and rest, in under an hour on 32 cores. We had estimated 6,300 to 7,700 s on one thread, and over 38 GB. One machine of ours could not hold that, so the question needed a larger one.
 All figures are from simulated accelerators, and no step below changed a record of any golden run.
 
-**No run has reached its end, so the goal is missed, and there is no score.** Two were stopped when their machine was needed. Each shared its 32 cores with a load of 30 to 100.
-The first 750 s took 2,112 s and 8.8 GB, at 2.5 s for each simulated second before the call and 5 as rests began. At those rates the scenario's 1,505 s would take 75 to 100 minutes.
+**No run has reached its end, so the goal is missed, and there is no score.** The first was stopped since no machine rested on its build, and the second when its machine was needed. Each shared its 32 cores with a load of 30 to 100.
+The first 810 s took 2,366 s and 9.0 GB, at 2.5 s for each simulated second before the call and 5 as rests began. At those rates the scenario's 1,505 s would take 75 to 100 minutes.
 
 ```sh
 ebbgate drill bench/campus/agents.yaml --virtual --scale 12 --out out
@@ -18,8 +18,10 @@ ebbgate drill bench/campus/agents.yaml --virtual --scale 12 --out out
 | At 90 s, as rests begin | 13,800 | **10,487** | 11,100 |
 | At 120 s | 13,800 | **12,884** | 12,240 |
 | At 150 s | 31,200 by 300 s | 31,561 | 31,812 |
+| At 210 s | 31,200 by 300 s | 31,909 | Not read |
 
 True power went from 77,760 kW at the call to 65,848, 64,060, 67,767, 65,184 and 46,252. We did not read the cut at 10 s, nor how many were late.
+The unit was scored to 965 s, and failed: its first step took 10.8 s, two requests were late, and status promised 1,218 kW for 30 s into the last step, when the cut was 886.
 So a campus does what twelve units do, and shares a unit's two faults: its offer is low, and its cut dips as rests begin. A run in which no machine rested had 14,265 kW at 90 s.
 These runs were made before turns gathered between cuts, which adds about 60 kW to a unit's offer.
 
