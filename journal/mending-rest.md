@@ -58,3 +58,20 @@ The leader counted itself informed once its rates covered 10 s of traffic. But r
 
 The same run showed 221 machines closing for one second, beside the 518 that were needed. The saving of machines that had just been recorded was asked for again.
 I thought that this also explained why 586 rested in the end. It did not: 586 still do.
+
+## A dip as rests began, beside a shared tier
+
+With agents, the cut fell by up to a third just as rests began, and status had promised it whole. On the campus it fell from 14,100 kW to 10,500.
+The first guess was the copying of blocks, which the drill's hook ordered for every shutdown. But the dip begins before any order to stop. Two fifths of the machines closed in one second: their answers ran on, while their turns loaded their contexts on other instances.
+
+These are 10 s means at a tenth of a unit, on seed 1, after a cut of 115 kW is deepened to 260:
+
+| | Least in the next 40 s, kW | 50 to 70 s after | Nine tenths of 260 after | Long turns' hits |
+|---|---|---|---|---|
+| No rests | 103 | 108 to 117 | | |
+| As it was | 90 | 98 | 97 s | 80.6% |
+| No copying | 90 | 103 to 109 | 97 s | 81.7% |
+| **That, and 0.4% of the machines close in a second** | 105 | 108 to 112 | 154 s | |
+
+Copying gained nothing, here or [before](resting-machines.md#a-wrong-guess-about-agents), and no real controller could ask for it, so it is gone. The pace is the slowest that still rests half of a site by five minutes, and no other was tried.
+At three tenths of a unit the cut no longer dips, status is honest, and 780 kW is whole 240 s after the call. Status still does not forecast what closing costs. The campus has not been run again.

@@ -56,8 +56,7 @@ type Rest struct {
 	ID     uint64 `json:"id"`
 	Listed bool   `json:"listed"`
 	// BeginByS is the last moment to tell the machine to shut down, or 0 once that is not to be done.
-	BeginByS   float64 `json:"begin_by_s,omitempty"`
-	CopyBlocks bool    `json:"copy_blocks,omitempty"`
+	BeginByS float64 `json:"begin_by_s,omitempty"`
 	// ShutdownAtS is when it may last have been told to, or 0 once it has been read as off.
 	ShutdownAtS float64 `json:"shutdown_at_s,omitempty"`
 	// WakeAtS is when it is to be on again. ForS is the length that was last asked, which bounds the wait if the clock goes back.
@@ -92,11 +91,10 @@ const (
 	PowerOn
 )
 
-// Step is a press that is due. CopyBlocks is that of the machine's Order.
+// Step is a press that is due.
 type Step struct {
-	Machine    string
-	Press      Press
-	CopyBlocks bool
+	Machine string
+	Press   Press
 }
 
 // Sequencer is not safe for concurrent use. Its shell gives it Orders with Take, carries out the steps that Due returns,
@@ -185,7 +183,7 @@ func (m *machine) away() bool { return !m.Done && m.watchedToS == 0 }
 // begin starts a machine's new rest. If the order is not to stop the machine, it is still read and woken: the hook's disk
 // may have been lost while the machine was off.
 func (s *Sequencer) begin(nowS float64, order rest.Order, away *int) *machine {
-	m, last := &machine{Rest: Rest{ID: order.Rest, CopyBlocks: order.CopyBlocks, WakeAtS: math.MaxFloat64}}, s.machines[order.Machine]
+	m, last := &machine{Rest: Rest{ID: order.Rest, WakeAtS: math.MaxFloat64}}, s.machines[order.Machine]
 	if last != nil {
 		m.busy, m.ShutdownAtS = last.busy, last.ShutdownAtS
 	}
@@ -272,7 +270,7 @@ func (s *Sequencer) wakesDue(nowS float64, waiting []string) (steps []Step) {
 func (s *Sequencer) step(name string, press Press) Step {
 	m := s.machines[name]
 	m.busy = true
-	return Step{Machine: name, Press: press, CopyBlocks: m.CopyBlocks && press == ShutDown}
+	return Step{Machine: name, Press: press}
 }
 
 // Done reports a step's result. powered is that of a ReadPower: a machine is powered until its shutdown has ended, and from

@@ -26,6 +26,9 @@ const (
 	surgeShare = 0.0025
 	// Rates are known once they rest on watchedS of traffic. At a large site, and after any rise, they never rest on more than leastRateS.
 	watchedS = 0.8 * leastRateS
+	// Where long contexts are much of the work, closeShare of the machines may close in a second. Their contexts must load elsewhere while
+	// their answers end, which draws power for a minute before they save any. Half of a site then rests within five minutes of a call.
+	closeShare = 0.004
 	// With no machine allowed to rest, status says every couldRestS which ones could.
 	couldRestS = 10.0
 )
@@ -176,6 +179,9 @@ func (p *Planner) stepRests(nowS, elapsedS float64) {
 		site.LackKW = 0
 	}
 	site.Known = informed
+	if slices.ContainsFunc(p.pools, func(pool *pool) bool { return pool.Priced }) {
+		site.ClosesPerS = closeShare * float64(len(p.machines))
+	}
 	racks := rackInstances(site.Machines, p.steward, len(p.pools))
 	for id, pool := range p.pools {
 		if len(pool.all) == 0 {

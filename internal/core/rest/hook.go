@@ -36,8 +36,6 @@ type Order struct {
 	Off      bool    `json:"off"`
 	BeginInS float64 `json:"begin_in_s,omitempty"`
 	WakeInS  float64 `json:"wake_in_s,omitempty"`
-	// CopyBlocks is that of the Settings.
-	CopyBlocks bool `json:"copy_blocks,omitempty"`
 }
 
 // Older reports whether the orders came before some others.
@@ -55,7 +53,7 @@ func (r *Record) Orders(epoch uint64, now time.Time, settings Settings) Orders {
 		case rest.State == Clearing:
 			continue
 		case rest.State.orderedOff() && now.Before(r.WakeAt):
-			order.Off, order.CopyBlocks = true, settings.CopyBlocks
+			order.Off = true
 			order.BeginInS, order.WakeInS = max(BeginOffS-now.Sub(rest.OrderedAt).Seconds()*scale, 0), r.WakeAt.Sub(now).Seconds()*scale
 		}
 		orders.Machines = append(orders.Machines, order)

@@ -153,15 +153,16 @@ func (r *round) close() {
 	closing, lackKW, may := map[string]float64{}, r.LackKW, r.mayRest()
 	var others []*Machine
 	for _, m := range r.candidates() {
-		closes := may && (lackKW > 0 && r.spares(m, ample) || r.spares(m, calm))
+		sinceS, was := r.closing[m.Name]
+		inPace := was || r.ClosesPerS == 0 || r.closes >= 1
+		closes := may && inPace && (lackKW > 0 && r.spares(m, ample) || r.spares(m, calm))
 		if !closes {
 			others = append(others, m)
 			continue
 		}
 		add(r.awake, m, -1)
-		sinceS, was := r.closing[m.Name]
 		if !was {
-			sinceS = r.nowS
+			sinceS, r.closes = r.nowS, max(r.closes-1, 0)
 		}
 		closing[m.Name], lackKW = sinceS, lackKW-m.SavesKW
 		if m.Empty && r.nowS-sinceS >= closingS {

@@ -29,8 +29,6 @@ type Settings struct {
 	WakeS float64
 	// OffWPerAccelerator is what a machine that is off draws for each accelerator.
 	OffWPerAccelerator float64
-	// CopyBlocks is set if machines hold parts of a shared cache tier, which they should copy to others as they shut down.
-	CopyBlocks bool
 	// ClockScale is the planner's seconds in each second of the ledger's time.
 	ClockScale float64
 }

@@ -73,6 +73,8 @@ type Site struct {
 	Lasting bool
 	// SurgeKW is how far wakes may take the site over its power with every machine on. RiseKWPerS, unless 0, bounds their pace.
 	SurgeKW, RiseKWPerS float64
+	// ClosesPerS, unless 0, is the most machines that may close in a second.
+	ClosesPerS float64
 }
 
 // Steward is one leader's side of the rests. All that must outlast it is in the Record.
@@ -87,8 +89,8 @@ type Steward struct {
 	hookAtS   float64
 	// closing has when each such machine was closed, and shunned until when each is passed over.
 	closing, shunned map[string]float64
-	// wakes is how many machines may begin to wake now, and riseKW how much they may add. Both were last topped up at pacedS.
-	wakes, riseKW, pacedS float64
+	// closes and wakes are how many machines may begin to do so now, and riseKW how much wakes may add. All were last topped up at pacedS.
+	closes, wakes, riseKW, pacedS float64
 	// spareKW is the room that the limits have lately left throughout.
 	spareKW float64
 	// feeds are as the last Step left them, and heldOff names the machines for which they had no room even with no work.
@@ -191,6 +193,7 @@ func (s *Steward) Could() []*Machine { return s.could }
 // Step decides, about once a second.
 func (s *Steward) Step(site Site) {
 	r := s.newRound(site)
+	r.closes = min(r.closes+site.ClosesPerS*(s.nowS-s.pacedS), site.ClosesPerS+1)
 	r.advance()
 	r.wake()
 	r.close()

@@ -13,7 +13,7 @@ import (
 const hookPeriodS = 1.0
 
 func (w *world) restSettings() rest.Settings {
-	return rest.Settings{Mode: rest.Mode(w.scenario.RestMachines), CopyBlocks: w.tier != nil}
+	return rest.Settings{Mode: rest.Mode(w.scenario.RestMachines)}
 }
 
 // startHook gives the site the operator's side of its rests. That outlives every controller, and any leader that runs can reach it.
@@ -36,7 +36,7 @@ func (w *world) startHook() {
 		for _, step := range sequencer.Due(w.nowS) {
 			index := w.byName[step.Machine].index
 			if step.Press != hook.ReadPower {
-				w.switchMachine(index, switchboard.Order{On: step.Press == hook.PowerOn, CopyBlocks: step.CopyBlocks})
+				w.switchMachine(index, switchboard.Order{On: step.Press == hook.PowerOn})
 			}
 			sequencer.Done(w.nowS, step, w.switches.Read(index).Powered, nil)
 		}

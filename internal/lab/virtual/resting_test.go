@@ -136,6 +136,18 @@ func TestNoMoreMachinesCloseWhileTheFirstAreRecorded(t *testing.T) {
 	assert.LessOrEqual(t, slices.Max(out), out[len(out)-1]+2)
 }
 
+func TestMachinesThatHoldLongContextsCloseAFewAtATime(t *testing.T) {
+	t.Parallel()
+	s := load(t, "agents", 0.04)
+	s.Fleet.Routers, s.RestMachines, s.LimitKW = 4, "in_cuts", 120
+	all := statusesUntil(t, *s, 200)
+	const plansIn10S = int(10 / plan.PeriodS)
+	for at, later := range all[plansIn10S:] {
+		require.LessOrEqual(t, len(later.Rest.Machines)-len(all[at].Rest.Machines), 3, "at once, their contexts' loads undo a part of the cut")
+	}
+	assert.Greater(t, len(all[len(all)-1].Rest.Machines), 10)
+}
+
 func TestAnAutoscalerIsNotToldToRemoveWhatRests(t *testing.T) {
 	t.Parallel()
 	s := load(t, "limits/rest", restScale)

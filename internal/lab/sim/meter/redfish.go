@@ -47,8 +47,7 @@ func (m *Meter) buildRedfish() {
 				http.StatusBadRequest)
 			return
 		}
-		// A host that holds part of a shared tier passes it on as it shuts down.
-		order := switchboard.Order{On: reset.ResetType == "On", CopyBlocks: m.tier != nil && m.config.Tier.Shared}
+		order := switchboard.Order{On: reset.ResetType == "On"}
 		m.withSwitches(func(nowS float64) { m.switches.Switch(nowS, switched.number, order) })
 		w.WriteHeader(http.StatusNoContent)
 	}))
