@@ -66,7 +66,7 @@ The first guess was the copying of blocks, which the drill's hook ordered for ev
 
 These are 10 s means at a tenth of a unit, on seed 1, after a cut of 115 kW is deepened to 260:
 
-| | Least in the next 40 s, kW | 50 to 70 s after | Nine tenths of 260 after | Long turns' hits |
+| | Least in the next 30 s, kW | In the 20 s after that | Nine tenths of 260 after | Long turns' hits |
 |---|---|---|---|---|
 | No rests | 103 | 108 to 117 | | |
 | As it was | 90 | 98 | 97 s | 80.6% |

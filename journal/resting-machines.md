@@ -17,9 +17,12 @@ Nobody was late or refused in any row, and every first step was firm. Sites stee
 | The same | 2 | 12,000 | 12,175 | 12,146 |
 | Saving | 1 | 8,400 | 8,522 | 8,486 |
 | Saving, with `host_factor: 0.66` | 1, before the fixes for large sites | 8,400 | 8,514 | 8,483 |
+| One called site and three receivers, ready | 3 and 4 | 4,000 | 4,060 and 4,055 | 4,044 |
+| The same, with `host_factor: 0.66` | 1 | 4,000 | 4,061 | 4,052 |
+| The same, saving | 2 | 2,800 | 2,841 | 2,831 |
 | Larkspur alone, at **full size** | 1 | 4,000 | 4,054 | |
 
-On seed 2, one site's long turns lost over 10 points of hits. **Five seeds of the whole fleet, and the fleet at full size, have not been run.** A fifth took an hour of CPU and 6 to 10 GB on a crowded host, so full size needs about 30 GB.
+On seeds 2 and 3, one ready site's long turns lost over 10 points of hits. **Five seeds of the whole fleet, and the fleet at full size, have not been run.** A fifth took an hour of CPU and 6 to 10 GB on a crowded host, so full size needs about 30 GB.
 
 These are older, of `5f5e26de` or later, at a tenth of the size:
 
