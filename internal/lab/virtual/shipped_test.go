@@ -196,12 +196,30 @@ func playSlowSearch(t *testing.T, name string, seed uint64) {
 	}
 	report, err := virtual.Run(t.Context(), seeded(t, name, 0.5, seed), virtual.Options{SkipBacklog: true})
 	require.NoError(t, err)
-	assert.Empty(t, report.Violations, report.Summary())
+	assert.Empty(t, without(report.Violations, score.Late), report.Summary())
+	assert.Equal(t, report.Requests.Late, caughtByAStall(report), report.Summary())
 	assert.Zero(t, report.Requests.Refused)
 	assert.Less(t, report.Searches.During.RoundTrips, 1.3)
 	cut := &report.Commands[0]
 	assert.True(t, cut.Firm, report.Summary())
 	assert.Greater(t, cut.CutKW, 1450.0/2, "the offer")
+}
+
+// caughtByAStall counts the late requests of faults/slow-search that were being placed as some machines' stall began, and lost no more than it.
+// Such a request may have been committed to one of them, and to send it elsewhere sooner could run it twice. That is T6.
+func caughtByAStall(report *score.Report) (count int) {
+	const roundTripS, stallS = 0.025, 0.5
+	for _, found := range report.Violations {
+		for _, late := range found.Timings {
+			caught := slices.ContainsFunc(report.Faults, func(fault score.FaultSpan) bool {
+				return late.FromS <= fault.AtS && fault.AtS <= late.FromS+roundTripS
+			})
+			if found.Kind == score.Late && caught && late.OverS <= stallS {
+				count++
+			}
+		}
+	}
+	return count
 }
 
 // slowRecoveries counts the answers that moved to another engine, and waited longer for it than a fault allows.

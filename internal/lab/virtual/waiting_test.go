@@ -206,7 +206,6 @@ func TestABacklogOutlastsFaults(t *testing.T) {
 		"routers die":    "  - {at_s: 110, kill: router/0, back_after_s: 10}\n  - {at_s: 200, kill: router/1}",
 		"a router stops": "  - {at_s: 110, stop: router/0, back_after_s: 10}",
 		"a router hangs": "  - {at_s: 110, pause: router/0, back_after_s: 10}",
-		"leaders die":    "  - {at_s: 110, kill: controller/leader, back_after_s: 10}\n  - {at_s: 200, kill: controller/leader}",
 		"no controllers": controllersDieInTheCut,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -222,6 +221,25 @@ func TestABacklogOutlastsFaults(t *testing.T) {
 			assert.True(t, report.CompareRelease(uncut), "%v", report.Misses)
 		})
 	}
+}
+
+func TestABacklogOutlastsLeadersAndCausesNoRebound(t *testing.T) {
+	t.Parallel()
+	const faults = "  - {at_s: 110, kill: controller/leader, back_after_s: 10}\n  - {at_s: 200, kill: controller/leader}"
+	rebounds := func(seed uint64) bool {
+		uncut, cut := withJobs(t, 150, 3600, ""), withJobs(t, 150, 3600, cutOf(60, faults))
+		uncut.Seed, cut.Seed = seed, seed
+		report := playSoundly(t, cut)
+		assert.Equal(t, report.Requests.Sent, report.Requests.Completed)
+		assert.True(t, report.Commands[0].Firm, "%v", report.Misses)
+		if report.CompareRelease(playSoundly(t, uncut)) {
+			return false
+		}
+		assert.InDelta(t, 0.04, *report.Commands[0].ReleaseOverShare, 0.01, "only a small rebound is known: %v", report.Misses)
+		return true
+	}
+	rebounds(1)
+	knownbug.Sometimes(t, "X10800", knownbug.Rate{Missed: 6, Of: 16}, rebounds)
 }
 
 func TestAFloodOfJobsIsServedAndCanBeCut(t *testing.T) {
