@@ -22,14 +22,26 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [finding-room](finding-room.md): why a slow search lost a cut, the designs that were tried, and the rounds, room and notices that were built.
 - [placement-on-separate-machines](placement-on-separate-machines.md): a unit at full size and three sites with that search, and where the time goes now.
 - [a-congested-router](a-congested-router.md): how a router tells its own slow path from an island.
+- [a-stalling-gate](a-stalling-gate.md): why answers ran twice on hosts that stall, and a gate that asks for patience.
+- [contexts-beside-lanes](contexts-beside-lanes.md): why a busy site offered too much, and three slower golden commands.
+- [learning-the-floor](learning-the-floor.md): learning in a cut how tightly a site really packs, and why a rack still dips it.
+- [status-from-the-forecast](status-from-the-forecast.md): one forecast for status, and why one wrong run in 100 is out of reach.
+- [riding-through-faults](riding-through-faults.md): the least dip that physics allows when links, a site or the controllers are lost, and each gain.
 - [one-price-for-a-context](one-price-for-a-context.md): how long contexts are placed, and the cuts with a tier, with none and with peers. It supersedes kept-contexts.
 - [real-tiers](real-tiers.md): two stores on real vLLM, agents' goodput beside HAProxy, and a tier that slows.
+- [gathering-agents](gathering-agents.md): where an agents' cut spends its time, turns that gather between cuts, and the hard holds.
 - [resting-machines](resting-machines.md): what makes a rest safe, the reserve, and why the day's goal is missed.
+- [mending-rest](mending-rest.md): what a check found in rest, why large sites never rested, and the dip beside a cache tier.
 - [power-hook](power-hook.md): where the times to wake are kept, and the hook's rules.
 - [a-days-ceilings](a-days-ceilings.md): one ledger entry for many ceilings, and ceilings beside rests.
 - [calibrating-a-wake](calibrating-a-wake.md): measuring a wake and a short linger.
 - [a-campus](a-campus.md): windows against cells and links on demand, joining, and what an idle gate, a plan and many sites cost.
+- [a-campus-in-virtual-time](a-campus-in-virtual-time.md): a campus's drill on several cores, and why it still takes over an hour.
 - [a-commands-timeline](a-commands-timeline.md): one record of a command's phases, for operators and drills.
+- [whose-answers-held-a-cut](whose-answers-held-a-cut.md): how the leader learns which keys hold a cut, and an outside reader's check.
+- [one-trail-for-spans-and-the-log](one-trail-for-spans-and-the-log.md): one record for spans and the request log, with its CPU and memory.
+- [sharing-out-energy](sharing-out-energy.md): the rule that shares an instance's energy among requests, and its error.
+- [a-dashboard-for-a-campus](a-dashboard-for-a-campus.md): the page's size at 12,000 machines, and where its history is kept.
 - [quiet-streams](quiet-streams.md): 50,000 streams on two cores, and why each keeps its own heartbeat.
 - [sending-only-new-text](sending-only-new-text.md): how a turn crosses to a peer without its earlier text.
 - [bearing-overload](bearing-overload.md): what a refusal costs, each change's gain past capacity, and what is still missed.

@@ -115,3 +115,16 @@ They ended with minutes in which few cores were busy. The drills are the critica
 
 That is 36 minutes, so **the aim of 20 is not shown.** If the drills take 8 to 10 minutes on an idle host, the whole takes 22 to 24.
 The next gains are in `e2e`, which runs eight tests at a time on about a third of the cores, and in the long tail of `e2e/vllm/prefill`.
+
+### On eight cores
+
+CI's host then shrank to eight cores and 90 minutes. The long drills in virtual time take about six core-hours, which is 45 minutes there, and everything else would have taken about 80.
+
+| Option | Result |
+|---|---|
+| Leave it | Two tests of real nodes ran at once, and had not ended after 24 minutes. Their nodes used 0.64 of a core each |
+| **Four at once** | They take 17 minutes, and passed beside a load average of 20 at a lower priority |
+| Fewer seeds or smaller fleets for the drills | Not tried, since it would weaken them |
+| **`.ci/drills`, on a host with 32 cores** | A smaller host runs only their quick set and the golden runs. Those show any change to what nodes decide, which is the sign to run the drills |
+
+The first run on a slow host also found a real fault. A gate was ready before its engine's parsers had been tried, and gave two spoilt tool calls.
