@@ -196,8 +196,9 @@ func playSlowSearch(t *testing.T, name string, seed uint64) {
 	}
 	report, err := virtual.Run(t.Context(), seeded(t, name, 0.5, seed), virtual.Options{SkipBacklog: true})
 	require.NoError(t, err)
-	assert.Empty(t, without(report.Violations, score.Late), report.Summary())
 	assert.Equal(t, report.Requests.Late, caughtByAStall(report), report.Summary())
+	assert.LessOrEqual(t, report.Requests.Late, 20, "nine stalls of 3% of the machines can catch no more, at 3,000 requests a second")
+	assert.Empty(t, without(slices.Clone(report.Violations), score.Late), report.Summary())
 	assert.Zero(t, report.Requests.Refused)
 	assert.Less(t, report.Searches.During.RoundTrips, 1.3)
 	cut := &report.Commands[0]
