@@ -1,7 +1,6 @@
 package settlement
 
 import (
-	"regexp"
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/core/command"
@@ -10,7 +9,7 @@ import (
 func (r *Report) readPeriods(periods []command.Period) {
 	var before, during command.Users
 	var beforeS, duringS float64
-	var parts []Shortfall
+	r.Shortfalls = []Shortfall{}
 	for _, p := range periods {
 		fromS := r.Command.SinceStartS(time.UnixMilli(p.FromMS))
 		toS := r.Command.SinceStartS(time.UnixMilli(p.ToMS))
@@ -25,34 +24,26 @@ func (r *Report) readPeriods(periods []command.Period) {
 		}
 		for _, short := range p.Shortfalls() {
 			if short.CommandID == r.ID && fromS < r.HeldS {
-				parts = append(parts, Shortfall{max(fromS, 0), min(toS, r.HeldS), short.KW, short.Reason})
+				r.addShortfall(Shortfall{max(fromS, 0), min(toS, r.HeldS), short.KW, short.Reason})
 			}
 		}
 	}
-	r.Shortfalls = spellsOf(parts)
 	r.Before = effectOf(before, beforeS)
 	r.During = effectOf(during, duringS)
 }
 
-// figures are what may change in a reason while its cause stays.
-var figures = regexp.MustCompile(`[\d.]+`)
-
-// spellsOf joins adjacent shortfalls, under the reason that held for longest. Of two that held as long, the later is given.
-func spellsOf(parts []Shortfall) []Shortfall {
-	spells, heldS := []Shortfall{}, map[string]float64{}
-	var longestS float64
-	for _, part := range parts {
-		if len(spells) == 0 || part.FromS-spells[len(spells)-1].ToS > 1 {
-			spells, longestS = append(spells, part), 0
-			clear(heldS)
-		}
-		spell, cause := &spells[len(spells)-1], figures.ReplaceAllString(part.Reason, "")
-		spell.ToS, spell.ReportedKW = part.ToS, max(spell.ReportedKW, part.ReportedKW)
-		if heldS[cause] += part.ToS - part.FromS; heldS[cause] >= longestS {
-			spell.Reason, longestS = part.Reason, heldS[cause]
-		}
+// addShortfall joins adjacent spells, under the reason for the deepest.
+func (r *Report) addShortfall(s Shortfall) {
+	last := len(r.Shortfalls) - 1
+	if last < 0 || s.FromS-r.Shortfalls[last].ToS > 1 {
+		r.Shortfalls = append(r.Shortfalls, s)
+		return
 	}
-	return spells
+	spell := &r.Shortfalls[last]
+	spell.ToS = s.ToS
+	if s.ReportedKW > spell.ReportedKW {
+		spell.ReportedKW, spell.Reason = s.ReportedKW, s.Reason
+	}
 }
 
 func effectOf(u command.Users, observedS float64) Effect {

@@ -97,7 +97,6 @@ type Own struct {
 }
 
 // Shortfall is a spell in which Ebbgate reported one. It is Ebbgate's forecast, not a measurement.
-// ReportedKW is the largest in the spell, and Reason the one that held for longest.
 type Shortfall struct {
 	FromS      float64 `json:"from_s"`
 	ToS        float64 `json:"to_s"`

@@ -25,14 +25,3 @@ func TestAShortfallBesideADeeperCommandsIsReported(t *testing.T) {
 	in.Record.Periods = []command.Period{period}
 	assert.Equal(t, []Shortfall{{10, 15, 30, "draining"}}, settle(t, in).Shortfalls)
 }
-
-func TestAShortfallHasTheReasonThatHeldForLongest(t *testing.T) {
-	in := hour(nil)
-	in.Record.Periods = nil
-	for i, reason := range []string{"draining", "draining", "idle at 9.1 kW", "idle at 9.2 kW", "idle at 10.0 kW", "silent"} {
-		in.Record.Periods = append(in.Record.Periods, command.Period{
-			FromMS: at(5 * i).UnixMilli(), ToMS: at(5*i + 5).UnixMilli(), CommandID: "peak", ShortfallKW: float64(30 - i), Reason: reason,
-		})
-	}
-	assert.Equal(t, []Shortfall{{0, 30, 30, "idle at 10.0 kW"}}, settle(t, in).Shortfalls)
-}
