@@ -10,8 +10,8 @@ import (
 // alarm becomes readable each period, as a socket does when data arrives.
 type alarm interface {
 	io.Closer
-	// wait reports false once the alarm is closed. It returns once for all the rings that it has missed.
-	wait() bool
+	// wait returns once for all the rings since the last call, and counts them. It returns 0 once the alarm is closed.
+	wait() (rings int)
 }
 
 // Alarm yields each periodS site seconds until ctx ends, with how many seconds late it is. It waits its turn among sockets' readers.
@@ -20,8 +20,7 @@ func (c Clock) Alarm(ctx context.Context, periodS float64) (iter.Seq[float64], e
 		return c.metronome.listen(ctx, periodS)
 	}
 	period := max(c.Real(periodS), 1)
-	since := time.Since(c.started)
-	a, err := newAlarm(period)
+	a, first, err := newAlarm(period)
 	if err != nil {
 		return nil, err
 	}
@@ -29,12 +28,14 @@ func (c Clock) Alarm(ctx context.Context, periodS float64) (iter.Seq[float64], e
 	return func(yield func(lateS float64) bool) {
 		defer a.Close()
 		defer keep()
-		for due := since + period; a.wait(); {
-			late := time.Since(c.started) - due
-			due += max(late, 0).Truncate(period) + period
-			if !yield(c.Seconds(late)) {
-				return
-			}
-		}
+		hear(a, first, period, func(late time.Duration) bool { return yield(c.Seconds(late)) })
 	}, nil
+}
+
+// hear yields how late the oldest ring of each wait is. Only the alarm's own count says which ring is next: the clock cannot,
+// since the process may stall between a wait and its reading of the clock.
+func hear(a alarm, due time.Time, period time.Duration, yield func(late time.Duration) bool) {
+	for rings := a.wait(); rings > 0 && yield(time.Since(due)); rings = a.wait() {
+		due = due.Add(time.Duration(rings) * period)
+	}
 }

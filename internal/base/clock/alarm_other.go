@@ -10,23 +10,23 @@ import (
 // pipeAlarm is a pipe that a timer writes to.
 type pipeAlarm struct{ *os.File }
 
-func newAlarm(period time.Duration) (alarm, error) {
+func newAlarm(period time.Duration) (alarm, time.Time, error) {
 	out, in, err := os.Pipe()
 	if err != nil {
-		return nil, err
+		return nil, time.Time{}, err
 	}
-	due := time.Now().Add(period)
+	first := time.Now().Add(period)
 	go func() {
 		defer in.Close()
-		for err := error(nil); err == nil; due = due.Add(period) {
+		for due, err := first, error(nil); err == nil; due = due.Add(period) {
 			time.Sleep(time.Until(due))
 			_, err = in.Write([]byte{0})
 		}
 	}()
-	return pipeAlarm{out}, nil
+	return pipeAlarm{out}, first, nil
 }
 
-func (p pipeAlarm) wait() bool {
-	_, err := p.Read(make([]byte, 256))
-	return err == nil
+func (p pipeAlarm) wait() int {
+	rings, _ := p.Read(make([]byte, 4096)) // an error reads nothing
+	return rings
 }
