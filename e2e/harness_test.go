@@ -56,11 +56,11 @@ func takeTurn(t *testing.T) {
 	takeTurns(t, 1)
 }
 
-// takeLargeTurn is for a test that needs a core to itself. With under four cores it runs alone.
+// takeLargeTurn is for a test that needs a core to itself. With under 16 cores it takes two turns, and so runs alone on two cores.
 func takeLargeTurn(t *testing.T) {
 	t.Helper()
 	count := int64(1)
-	if runtime.GOMAXPROCS(0) < 4 {
+	if runtime.GOMAXPROCS(0) < 16 {
 		count = 2
 	}
 	takeTurns(t, count)

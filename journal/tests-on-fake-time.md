@@ -123,7 +123,7 @@ CI's host then shrank to eight cores and 90 minutes. The long drills in virtual 
 | Option | Result |
 |---|---|
 | Leave it | Two tests of real nodes ran at once, and had not ended after 24 minutes. Their nodes used 0.64 of a core each |
-| **Four at once** | They take 17 minutes, and passed beside a load average of 20 at a lower priority |
+| **Four at once** | They take 17 minutes, and passed beside a load average of 20 at a lower priority. In a second run, one fleet sent almost nothing away, as starved routers do. So a fleet now takes two of the four turns |
 | Fewer seeds or smaller fleets for the drills | Not tried, since it would weaken them |
 | **`.ci/drills`, on a host with 32 cores** | A smaller host runs only their quick set and the golden runs. Those show any change to what nodes decide, which is the sign to run the drills |
 

@@ -58,7 +58,7 @@ It named `gate-4` as the cause of a slow request in 15 s. For a cut of 15.5 kW w
 
 | What it found | Cause | Now |
 |---|---|---|
-| The report blamed running answers for 60 s, though draining ended at 11.4 s | We first blamed the report, which gave a spell the reason of its deepest period. But all 12 stored periods had that reason: the planner had none for cooling's lag. The cut had reached 14.5 kW at 60 s, and was still deepening | A spell has the reason that held longest, and the manual names cooling. The planner names it once draining can give less than half of what is lacking |
+| The report blamed running answers for 60 s, though draining ended at 11.4 s | We first blamed the report, which gave a spell the reason of its deepest period. But all 12 stored periods had that reason: the planner had none for cooling's lag. The cut had reached 14.5 kW at 60 s, and was still deepening | Giving a spell the reason that held longest changed the reports of older releases' data, so that was undone. The manual names cooling. The planner names it once draining can give less than half of what is lacking |
 | `Held by` blamed a key for 367 tokens on the slow machine, and for an answer begun 10 s into a ceiling | All time past 10 s went to the last answer's key | The key has the time to empty over the slowdown, less 10 s, and only for an answer from before the cut. The machine has the rest |
 | The dashboard gave a first token of 0 ms | Unstreamed answers have none | It says "not timed" |
 | The manual's recipe for energy named the wrong files, and "idle" had two meanings | | Both are mended |
