@@ -26,7 +26,9 @@ func (c *comparison) assertCalls(q question, written ...string) (reread bool) {
 	}
 	id := c.site.Tap.Watch()
 	got := c.askSite(q, id)
-	assert.Empty(c.t, got.Error, "%+v", q)
+	if !assert.Empty(c.t, got.Error, "%+v", q) {
+		return false
+	}
 	for _, choice := range got.Choices {
 		assert.Equal(c.t, want, choice.Calls, "%+v", q)
 		assert.Equal(c.t, "tool_calls", choice.Finish, "%+v", q)
