@@ -7,8 +7,8 @@ It is called at 200 s for 90% of its offer, and loses its leader at 240. The mac
 
 | | First run | Second run |
 |---|---|---|
-| Commit | 15d05673 | 4d80629c, with [the mended alarm](#an-alarm-that-slipped) |
-| Machines, cores | 105, 796 | 107, 812. Routers had 10 hosts in place of 8, which had been among the quietest |
+| Commit | 15d05673 | That, with [the mended alarm](#an-alarm-that-slipped) of 10a5caae |
+| Machines, cores | 105, 796 | 107, 812. Routers had 10 of the quietest hosts, in place of any 8 |
 | From the first leader until all gates had joined, s | 17.8 | 20.3 |
 | Offer; command, kW | 450; 405 | 477; 429 |
 | Cut from 30 s: mean, least | 487, 431 | 514, 435 |
@@ -69,7 +69,7 @@ A gate's sweeps, pulses and samples of lag all ring on one kernel timer. `clock.
 - If the process stalled between the two, the rings of that stall were counted twice. Every later ring then seemed a period early, so the node saw no lag.
 - If it had also stalled while setting the timer, as when 300 processes start at once, the count could slip by two. The gate then counted no beats, and slept until its next stall.
 
-We found this by reading the code, and a model of it slips as far. 0.7.0 has the same code. In the runs of 1,000 gates, 3 to 9 had read no lag.
+We found this by reading the code, and a model of it slips as far. 0.7.0 has the same code. In four runs of 1,000 gates, 3 to 37 nodes had read no lag.
 The alarm now goes by the kernel's count of rings, and sets the timer again if that took long. In the second run no gate read no lag, and none fell silent on a quiet host.
 
 ## What else the first run showed
@@ -77,4 +77,4 @@ The alarm now goes by the kernel's count of rings, and sets the timer again if t
 - **Routers that share a host can drown it.** One host had six, each with about 2,200 links. At 253 s it lost five of its eight cores, and a second later it was sending three times its usual segments, and losing many.
   Its echoes then took up to 11 s, until the run ended. One router gave up 2,237 links, and a second host did much the same. That made 36 of the second runs, and most of the refusals.
   The likely cause is that each gate found down sets off 16 pings, and each link given up a new handshake. Neither is paced. That is not mended, and the second run did not meet it.
-- **A gate with few links [cannot tell that it stalls](a-stalling-gate.md#what-is-left).** The other 8 second runs were on one gate host, in two stalls of over half a second. So was the second run's one.
+- **A gate with few links [cannot tell that it stalls](a-stalling-gate.md#what-is-left).** The other 8 second runs were on one gate host, in two stalls of over half a second. The second run's one was on a stalled gate host too.

@@ -68,3 +68,12 @@ Larkspur ran twice on the same 84 machines, before and after both. The hosts wer
 | Requests with no cut that took exactly four round trips and no decline | 3.7% | 0.05% |
 | Refused | 104 | 5 |
 | Late, all beside a stall | 1,183 | 163 |
+
+## What is left
+
+Two later runs of the unit had 1 and 0 second runs, and one of Larkspur had 1. Their hosts were quieter, so they do not show how much patience gave.
+
+- **A stall with too little warning.** One gate's host had had about 4 needless resends for each gate in 3 s, and then held a link for over 0.6 s. That is all that a context of 32,000 tokens can wait.
+- **A router's own host,** with echoes of 1.6 s. It moved one answer, and its routers caused 32 of that run's 34 refusals.
+- **A gate with under three busy links** never marks itself. Most of [a campus's](a-campus-on-separate-machines.md) are such, and 9 second runs there were on stalled gate hosts.
+- **The first spell** of a router's queue still refuses what it has kept too long.

@@ -1,6 +1,6 @@
 # Finding room on separate machines
 
-All figures are from simulated accelerators. The machines were virtual, with a tunnel for a network. They lost 9 to 23% of their time to their hosts in the large runs, and their speeds differ by up to a factor of two.
+All figures are from simulated accelerators. The machines were virtual, with a tunnel for a network. They lost 7 to 23% of their time to their hosts in the large runs, and their speeds differ by up to a factor of two.
 
 ## The questions
 
@@ -14,7 +14,7 @@ One machine cannot answer these. A unit at full size takes over 200 cores, and i
 6. Does Larkspur hold 90% of its offer through the same three faults? Its 5,000 instances have not run since 0.7.0.
 7. With no cut at 15,800 requests a second, what does a search cost, and is only what does not fit refused?
 8. Why do a few answers run twice? The earlier records could not tell, so these builds also logged each failed run's gate and cause. [They were stalls.](a-stalling-gate.md)
-9. Do 12,000 real gates join, serve a unit's traffic, and hold a cut through a change of leader? Their processes alone need about 300 cores.
+9. Do 12,000 real gates join, serve a unit's traffic, and hold a cut through a change of leader? Their processes alone need about 200 cores. [That has its own entry.](a-campus-on-separate-machines.md)
 10. With the mends for stalls, and an offer that allows for loose packing, do the unit's second runs end, and do its searches meet their goals?
 
 A rehearsal at a twentieth of the size comes first, so that the large run is not spent on a fault of the drill.
@@ -35,6 +35,40 @@ A rehearsal at a twentieth of the size comes first, so that the large run is not
 | A unit | 6984aa39 | The same | Firm and honest. 293 refused, 4,421 late, and 5 ran twice. Too many stalls to judge lateness |
 | Larkspur | 4ad3ac0c, with 4915f6a2 and b695ebe3 | The same | Firm, steady and honest. 5 refused, and 163 late, all beside a stall. Too many stalls to judge lateness |
 | [A unit at 15,700 requests a second](#a-unit-near-saturation) | The same | 104, 668 | Invalid: the load's hosts stalled, and sent 1.2% late. Searches met their goals. 5,389 refused, and 92 ran twice |
+| [A campus](a-campus-on-separate-machines.md) | 15d05673 | 105, 796 | Firm and honest. 100 refused, 87 late with no stall seen, and 91 ran twice |
+| [A unit](#the-final-code) | 15d05673 | 68, 528 | Firm and honest. 16 refused, 13 late with no stall seen, and 1 ran twice |
+| Larkspur | 15d05673 | The same | Firm, steady and honest. 34 refused, none late but beside a stall, and 1 ran twice |
+| A campus | That, with 10a5caae | 107, 812 | Firm and honest. 1 refused, none late but beside a stall, and 1 ran twice |
+| A unit | The same | 68, 528 | Firm and honest. 4 refused, and 22 late with no stall seen. None ran twice |
+
+## The final code
+
+These have [the mends for stalls](a-stalling-gate.md), and the planner's later changes. Their 68 hosts were those of the campus's 105 that had lost least time, and two routers shared most of the routers' hosts.
+So quieter machines are part of every gain over the earlier runs below, which also give the scenarios.
+
+| | A unit | Again | In virtual time | Larkspur | In virtual time | Goal |
+|---|---|---|---|---|---|---|
+| Offer; command, kW | 1,605; 1,444 | 1,612; 1,451 | 1,605; 1,444 | 1,606; 1,446 | 1,603; 1,443 | Within 5% |
+| Power down by 90%, s | 7.2 | 7.2 | 7.5 | 7.3 | 7.2 | 10 |
+| Cut from 30 s: mean, least | 1,477, 1,361 | 1,481, 1,370 | 1,478, 1,398 | 1,466, 1,451 | 1,462, 1,448 | |
+| Firm; honest | Yes | Yes | Yes | Yes | Yes | Yes |
+| Steady | **No** | **No** | **No** | Yes | Yes | Yes |
+| Round trips: before, in the cut | 1.05, 1.18 | 1.03, 1.19 | 1.02, 1.14 | 1.01, 1.04 | 1.00, 1.03 | 1.3 |
+| Gates asked | 1.21, 1.77 | 1.19, 1.77 | 1.17, 1.56 | 1.07, 1.18 | 1.06, 1.18 | 2.5 |
+| Lost; ran twice | 0; **1** | 0; 0 | 0; 0 | 0; **1** | 0; 0 | 0 |
+| Refused | **16** | **4** | 0 | **34** | 0 | 0 |
+| Late with no stall seen, less unavoidable gaps | **6** | **15** | 1 | 0 | 0 | 0 |
+| Late beside a stall | 14 | 47 | | 182 | | |
+| Punctual requests that met a stall | 5.0% | 4.2% | | 3.4% | | At most 15% |
+| Unavoidable gaps; the worst, s over its reading | 16; **0.52** | 16; **0.54** | 11; 0.42 | 0 | 0 | 0.5 |
+| Plan at each gate, ms: half / 90% / last | 36 / 44 / 127 | 36 / 45 / 91 | | 42 / 54 / 159 | | |
+| Next leader's plan at the last gate, ms | 359 | 476 | | 484 | | |
+
+- **Searches now meet their goals in the cut,** with 0.49 declines a request, which is the planner's aim.
+- **The unit is not steady through the rack,** nor is it in virtual time. The cut dips to 94% for a second, and is just over 105% a few seconds later.
+- **Of the 54 refusals,** 48 had been kept too long by a congested router. Five were for a full backlog at the busiest routers.
+- **Both second runs were on hosts that had lost two thirds of their cores.** [What is left](a-stalling-gate.md#what-is-left) has them.
+- The second unit's meter read a constant 1,220 kW too much from the start, which acted as other load. That is the draw of two of the campus's hosts, which probably reported to it once as they stopped.
 
 ## Larkspur
 
@@ -187,6 +221,7 @@ The second gave each of those routers a machine, and had the mends above:
 
 ## What to ask next
 
-1. Larkspur and the unit, twice each, and the unit with no cut at 15,800 requests a second. Neither Larkspur nor that load has run since 0.7.0.
-2. Whether the offer can allow for a rack. Aiming deeper would not do: the first run already peaked at 105.7%, so it would trade a dip for a cut that is not steady.
-3. Whether the forecast can learn how tightly a site really packs, before a cut shows it.
+1. Whether a cut can stay steady through a rack. Aiming deeper would not do: it already peaks at 105%.
+2. The unit at 15,700 requests a second again, on quiet hosts and with the mends for stalls, and the three sites with the final code.
+3. Whether a router's pings and dials should be paced, since [six on one host flooded it](a-campus-on-separate-machines.md#what-else-the-first-run-showed).
+4. Why 6 and 15 requests were late with no stall seen. Those that the scorer lists were small ones, by at most 0.15 s.
