@@ -67,7 +67,7 @@ So quieter machines are part of every gain over the earlier runs below, which al
 - **Searches now meet their goals in the cut,** with 0.49 declines a request, which is the planner's aim.
 - **The unit is not steady through the rack,** nor is it in virtual time. The cut dips to 94% for a second, and is just over 105% a few seconds later.
 - **Of the 54 refusals,** 48 had been kept too long by a congested router. Five were for a full backlog at the busiest routers.
-- **Both second runs were on hosts that had lost two thirds of their cores.** [What is left](a-stalling-gate.md#what-is-left) has them.
+- **Both second runs were on hosts that had lost about five of their eight cores.** [What is left](a-stalling-gate.md#what-is-left) has them.
 - The second unit's meter read a constant 1,220 kW too much from the start, which acted as other load. That is the draw of two of the campus's hosts, which probably reported to it once as they stopped.
 
 ## Larkspur
