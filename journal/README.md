@@ -36,6 +36,7 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [a-days-ceilings](a-days-ceilings.md): one ledger entry for many ceilings, and ceilings beside rests.
 - [calibrating-a-wake](calibrating-a-wake.md): measuring a wake and a short linger.
 - [a-campus](a-campus.md): windows against cells and links on demand, joining, and what an idle gate, a plan and many sites cost.
+- [a-campus-on-separate-machines](a-campus-on-separate-machines.md): 12,000 real gates, where the time goes, and an alarm that slipped.
 - [a-campus-in-virtual-time](a-campus-in-virtual-time.md): a campus's drill on several cores, and why it still takes over an hour.
 - [a-commands-timeline](a-commands-timeline.md): one record of a command's phases, for operators and drills.
 - [whose-answers-held-a-cut](whose-answers-held-a-cut.md): how the leader learns which keys hold a cut, and an outside reader's check.

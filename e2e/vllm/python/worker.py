@@ -32,6 +32,8 @@ class Worker(CPUWorker):  # type: ignore[misc]  # vLLM's own types are not check
         # For each request, its writer and the count of output tokens that the writer has been told of.
         self.writers: dict[str, tuple[Writer, int]] = {}
         self.scheduled: dict[str, int] = {}
+        # The generators of seeded requests that are set aside for one step, by their place in the batch.
+        self.unsampled: dict[int, torch.Generator] = {}
 
         seeded = torch.Generator().manual_seed(1)
         size = len(self.vocabulary.pieces)
@@ -52,6 +54,8 @@ class Worker(CPUWorker):  # type: ignore[misc]  # vLLM's own types are not check
             return super().execute_model(scheduler_output)
         finally:
             self.scheduled = {}  # an idle data-parallel rank makes passes with no requests
+            self.model_runner.input_batch.generators.update(self.unsampled)
+            self.unsampled = {}
 
     def forward(self, input_ids: torch.Tensor, **_: object) -> torch.Tensor:
         """Returns a row for each token. In a model that generates, a row's first value is the next token."""
@@ -63,6 +67,7 @@ class Worker(CPUWorker):  # type: ignore[misc]  # vLLM's own types are not check
             self.kv_memory()[slots] = input_ids[:tokens].short()
         if self.model_runner.is_pooling_model or not self.scheduled:
             return hidden
+        self.set_generators_aside()
         following = hidden.numpy()[:, 0]
         following[:] = 0
         row = -1
@@ -70,6 +75,14 @@ class Worker(CPUWorker):  # type: ignore[misc]  # vLLM's own types are not check
             row += self.scheduled[request_id]
             following[row] = self.next_token(request_id)
         return hidden
+
+    def set_generators_aside(self) -> None:
+        """vLLM rewinds a request's generator after each part of its prompt but the last, and exits, since a CPU's cannot rewind."""
+        batch = self.model_runner.input_batch
+        for place in list(batch.generators):
+            request = self.model_runner.requests[batch.req_ids[place]]
+            if request.num_computed_tokens + self.scheduled[request.req_id] < request.num_tokens:
+                self.unsampled[place] = batch.generators.pop(place)
 
     def kv_memory(self) -> torch.Tensor:
         """One number of each token's key. With a KV connector it holds the token's id, and the model reads its prompt there.
