@@ -19,13 +19,13 @@ type stallingAlarm struct {
 
 func (a *stallingAlarm) wait() int {
 	time.Sleep(time.Until(a.next))
-	rings := 1 + time.Since(a.next)/a.period
-	a.next = a.next.Add(rings * a.period)
+	rings := 1 + int(time.Since(a.next)/a.period)
+	a.next = a.next.Add(time.Duration(rings) * a.period)
 	if len(a.stalls) > 0 {
 		time.Sleep(a.stalls[0])
 		a.stalls = a.stalls[1:]
 	}
-	return int(rings)
+	return rings
 }
 
 // A ring that seemed a period early hid a node's lag. One that seemed two early stopped a gate's sweeps and pulses.
