@@ -29,7 +29,7 @@ type Evidence struct {
 	command.Record
 	// Trouble says why that site gave no record, or is empty.
 	Trouble string `json:"trouble,omitempty"`
-	// NeverInForce is set if that site's ledger shows that its part ended before it was due. A site that runs 0.6.0 never says so.
+	// NeverInForce is set if that site's ledger shows that its part ended before it was due.
 	NeverInForce bool `json:"never_in_force,omitempty"`
 	// Recoveries has the times of which that site may have lost its record.
 	Recoveries []command.Span `json:"recoveries,omitempty"`

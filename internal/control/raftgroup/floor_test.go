@@ -55,7 +55,7 @@ func TestAnEntryThatWasLostWithMostDisksInTurnTakesARecovery(t *testing.T) {
 
 func TestTheFloorNeverFallsBelowAnEntryThatWasApplied(t *testing.T) {
 	cfg := newSettings(Config{Name: "a", Members: []string{"a", "b", "c"}}, Group{})
-	waiting := position{Members: cfg.Members, Term: 2, Last: entryID{2, 9}, Held: &entryID{2, 7}, Applied: 8}
+	waiting := position{Members: cfg.Members, Term: 2, Last: entryID{2, 9}, Held: entryID{2, 7}, Applied: 8}
 	_, err := floorOf(cfg, map[string]position{"a": waiting, "b": waiting, "c": {Members: cfg.Members}})
 	assert.ErrorIs(t, err, errMostLost)
 }

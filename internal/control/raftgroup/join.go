@@ -47,8 +47,8 @@ type position struct {
 	Term    uint64  `json:"term"`
 	Last    entryID `json:"last"`
 	Applied uint64  `json:"applied,omitempty"`
-	// Held is the last entry on its disk. Releases up to 0.6.0 do not say.
-	Held *entryID `json:"held,omitempty"`
+	// Held is the last entry on its disk.
+	Held entryID `json:"held"`
 	// Copying is set while a member that joined with a blank disk has yet to catch up.
 	Copying bool `json:"copying,omitempty"`
 	Leading bool `json:"leading"`
@@ -73,7 +73,7 @@ type position struct {
 	Committed bool `json:"committed"`
 	// Vouched is what Member.Vouched reports.
 	Vouched bool `json:"vouched,omitempty"`
-	// Intact is set if its disk is known not to have been rolled back. Releases up to 0.6.0 do not say.
+	// Intact is set if its disk is known not to have been rolled back.
 	Intact bool `json:"intact,omitempty"`
 	// Wall is its own wall clock, and Site the site's time, if it has led or been told it.
 	Wall time.Time `json:"wall"`
@@ -143,7 +143,7 @@ func floorOf(cfg settings, heard map[string]position) (position, error) {
 			mending = append(mending, name)
 		}
 		floor.raiseTo(p)
-		held.raiseTo(position{Last: *cmp.Or(p.Held, &p.Last)})
+		held.raiseTo(position{Last: p.Held})
 		committed, recovered = committed || p.Committed, recovered || p.Recovered
 	}
 	switch {

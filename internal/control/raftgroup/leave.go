@@ -61,7 +61,7 @@ func (m *Member) awaitedBeforeLeaving(heard map[string]position, applied uint64)
 		case p.Leaving:
 			leaving++
 		case p.mismatch(m.cfg) != "" || p.foreign(m.cfg.Noun, m.Generation()) != "" || p.WriteError != "":
-		case p.Held != nil && p.Held.Index < applied:
+		case p.Held.Index < applied:
 			awaited = append(awaited, name)
 		default:
 			staying++

@@ -273,7 +273,7 @@ func (s *store) position() position {
 	last, recoveredIndex := s.lastEntry(), s.number(keyRecoveredIndex)
 	p := position{
 		Format: s.cfg.EntryFormat, Generation: cmp.Or(s.number(keyGeneration), s.inherited),
-		Term: max(s.number(keyTerm), last.Term), Last: last, Held: &last, Copying: last.Index < s.number(keyCopyTo),
+		Term: max(s.number(keyTerm), last.Term), Last: last, Held: last, Copying: last.Index < s.number(keyCopyTo),
 		Recovered: recoveredIndex > 0 && recoveredIndex == last.Index, Mending: s.number(keyMending) != 0,
 	}
 	if err := s.failure(); err != nil {

@@ -47,7 +47,7 @@ func (m *Member) copyTail(ctx context.Context, g *guard, heard map[string]positi
 	}
 	floor, own := g.floor.Load(), m.store.extent()
 	for name, p := range heard {
-		if p.Generation != floor.Generation || p.Held == nil || p.Held.before(floor.Last) {
+		if p.Generation != floor.Generation || p.Held.before(floor.Last) {
 			continue
 		}
 		found, err := askAbout[tail](ctx, m.peers, name, kindTail, own, peerTimeout)

@@ -48,7 +48,7 @@ type Progress struct {
 	EndUnixNano int64 `cbor:"end_ns,omitempty" json:"-"`
 	// CallEnded is set once its whole call has ended early.
 	CallEnded bool `cbor:"call_ended,omitempty" json:"-"`
-	// ReplacesNone is set if that revision names no call to replace. None that 0.6.0 gave or took does.
+	// ReplacesNone is set if that revision names no call to replace. None that 0.6.0 stored in a ledger does.
 	ReplacesNone bool `cbor:"replaces_none,omitempty" json:"-"`
 	// Yielded is command.Command.Yielded.
 	Yielded bool `cbor:"yielded,omitempty" json:"-"`

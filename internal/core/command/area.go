@@ -68,7 +68,7 @@ type Delivery struct {
 	Withdraw bool
 	// ReplacedBy goes with Withdraw, and is the id of the open command that has taken over, directly or not, if any.
 	ReplacedBy string
-	// These go with Withdraw too, and are the call's Ending. A site that runs 0.6.0 does not send them.
+	// These go with Withdraw too, and are the call's Ending.
 	ReleasedUnixNano, ReplacedUnixNano int64
 	Replacement                        string
 	Unstarted                          bool
@@ -282,8 +282,7 @@ func (c *Command) delivery(part Part, now time.Time) Delivery {
 	return d
 }
 
-// withdrawal has a revision above all others, since it ends whichever the site holds. A site that still runs 0.6.0 would
-// drop a withdrawal that named a revision which has ended there.
+// withdrawal has a revision above all others, since it ends whichever the site holds.
 func (c *Command) withdrawal(part Part, replacedBy string, now time.Time) Delivery {
 	d := c.delivery(part, now)
 	d.Withdraw, d.ReplacedBy, d.Origin.Revision = true, replacedBy, math.MaxInt32

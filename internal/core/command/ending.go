@@ -63,7 +63,7 @@ func (n Ending) HeardFrom(site string, sentAt, now time.Time) Ending {
 	return n
 }
 
-// ending is what a withdrawal or a release says. An operator and a site that runs 0.6.0 name no time.
+// ending is what a withdrawal or a release says. An operator names no time, nor does an entry that 0.6.0 wrote.
 func (e Entry) ending() Ending {
 	switch {
 	case !e.CallEnd.At().IsZero():

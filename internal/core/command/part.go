@@ -30,7 +30,7 @@ type Origin struct {
 	Sites   []string `json:"sites"`
 	// Withdrawn is set once the whole call is known to have ended early.
 	Withdrawn bool `json:"withdrawn,omitempty"`
-	// RecordedAt is when the giver recorded the call, by its own clock. A giver that runs 0.6.0 does not say.
+	// RecordedAt is when the giver recorded the call, by its own clock. It is zero in a part that 0.6.0 stored.
 	RecordedAt time.Time `cbor:"-" json:"recorded_at,omitzero"`
 	// Replaces is the giver's call that this one names, and ReplacedBy the one that has taken over from this one.
 	Replaces   string `json:"replaces,omitempty"`

@@ -60,7 +60,6 @@ const (
 	// so that a late Relocate cannot point back at a gate that has stopped since. A Renew or a Finish with a Place and Copies does that too.
 	Relocate
 	// Keep starts KeepS again, if Run is current and finished. It says that a client is still being sent that answer.
-	// Release 0.6.0 finds it Invalid.
 	Keep
 
 	verbs
@@ -128,7 +127,7 @@ type Result struct {
 	Record Record
 	// OpensInS comes with Closed, and is the least time until the table opens.
 	OpensInS uint32
-	// RecentS may come with Absent, and is how long the last RecentTicks have taken. The leader adds it, unless it is of 0.6.0.
+	// RecentS may come with Absent, and is how long the last RecentTicks have taken. The leader adds it.
 	RecentS uint32
 }
 

@@ -72,11 +72,10 @@ type Demand struct {
 type Class struct {
 	Name              string
 	PerTokenMs, Share float64
-	// A site of 0.6.0 gives none of the rest. Models is then nil, and the Demand's hold.
-	MaxGapS       float64 `cbor:",omitempty"`
-	Adapter       string  `cbor:",omitempty"`
-	ContextTokens int     `cbor:",omitempty"`
-	Models        []Model `cbor:",omitempty"`
+	MaxGapS           float64 `cbor:",omitempty"`
+	Adapter           string  `cbor:",omitempty"`
+	ContextTokens     int     `cbor:",omitempty"`
+	Models            []Model `cbor:",omitempty"`
 }
 
 // Model names a set of weights.
@@ -121,9 +120,8 @@ func (d *Demand) Add(t Terms, share float64) {
 func (d *Demand) Terms(yield func(Terms, float64) bool) {
 	const maxClasses = 1024
 	for _, c := range d.Classes[:min(len(d.Classes), maxClasses)] {
-		t := Terms{Pool: d.Pool, Class: c.Name, PerTokenMs: c.PerTokenMs, MaxGapS: c.MaxGapS, Adapter: c.Adapter, ContextTokens: c.ContextTokens}
-		if t.Models = c.Models; t.Models == nil {
-			t.Models = d.Models
+		t := Terms{
+			Pool: d.Pool, Class: c.Name, PerTokenMs: c.PerTokenMs, MaxGapS: c.MaxGapS, Adapter: c.Adapter, ContextTokens: c.ContextTokens, Models: c.Models,
 		}
 		if 0 <= c.Share && c.Share <= 1 && !yield(t, c.Share) {
 			return

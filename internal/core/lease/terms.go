@@ -14,9 +14,8 @@ import (
 // Terms say what a request would get at the site that holds a lease. A peer serves it only if it can give the same.
 // Leaders grant room by them, and routers take guests and check verdicts by them, so no offer rests on a peer that would decline.
 type Terms struct {
-	Pool  fleet.Pool
-	Class string
-	// A site of 0.6.0 gives no MaxGapS and no ContextTokens.
+	Pool                fleet.Pool
+	Class               string
 	PerTokenMs, MaxGapS float64
 	Adapter             string
 	// ContextTokens is the shortest context in which the answer would end where it does at the holder.
@@ -72,7 +71,7 @@ func (t *Terms) Mismatch(own *fleet.Class, instances []*plan.Instance) string {
 		return fmt.Sprintf("it has no class %s whose first pool is %s", t.Class, t.Pool)
 	case own.PerTokenMs > t.PerTokenMs:
 		return fmt.Sprintf(laxer, t.Class, "per_token_ms", own.PerTokenMs, t.PerTokenMs)
-	case t.MaxGapS > 0 && own.MaxGapS > t.MaxGapS:
+	case own.MaxGapS > t.MaxGapS:
 		return fmt.Sprintf(laxer, t.Class, "max_gap_s", own.MaxGapS, t.MaxGapS)
 	case t.Adapter != "" && !slices.Contains(own.Adapters, t.Adapter):
 		return fmt.Sprintf("its class %s does not list the adapter %s", t.Class, t.Adapter)
