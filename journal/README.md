@@ -1,23 +1,27 @@
 # The journal
 
 Each file records one design decision: the problem, the options with their numbers, and what went wrong. Figures are from simulated accelerators and
-from the build of their time. The [docs](../README.md#documentation) describe the product as it is now.
+from the build of their time. The [docs](../README.md#documentation) describe the product as it is now. An entry whose design has since changed says so in its first line, and names its successor.
+
+To learn the design, read [job-and-target](job-and-target.md), [open-set](open-set.md), [lanes](lanes.md), [planner-redesign](planner-redesign.md) and [admission](admission.md), in that order.
 
 ## Bugs
 
-- [bugs/](bugs): one file for each bug since 0.4.0, fixed or [open](../docs/known-issues.md): how it showed, its cause, the fix, its test and its cost. Ids that begin with X were found while others were being fixed.
+- [bugs/](bugs/README.md): the bugs of 0.4.0 to 0.7.0, one file each, indexed by mechanism.
 - [cost-of-the-fixes](cost-of-the-fixes.md): the relay path and the planner, beside 0.4.0.
 - [promises-restored](promises-restored.md): what became of each promise that 0.4.0 had weakened.
 - [open-leads](open-leads.md): what has not been shown or tried, and checks that are still too lenient.
 - [open-bugs-in-detail](open-bugs-in-detail.md): the conditions and rates of each known issue.
+- [admissions-guesses](admissions-guesses.md): what a gate's guesses of lengths and cache hits cost, and the cures that were tried.
+- [depth-and-low-figures](depth-and-low-figures.md): five causes of cuts that are too deep and figures that are too low, and why each stays.
 
 ## 0.8.0
 
 - [where-the-time-goes-0.7](where-the-time-goes-0.7.md): the main job at full size on separate machines, phase by phase, beside its limit.
 - [first-gpu](first-gpu.md): the physics, calibration, admission and three small cuts on one real H200.
 - [golden-runs](golden-runs.md): pinned drills, which show that a refactoring changes nothing.
-- [tests-on-fake-time](tests-on-fake-time.md): the tag `long`, a network in memory, rates for known bugs, and the time that CI takes. It supersedes tests-on-two-cores.
-- [one-kind-of-limit](one-kind-of-limit.md): limits and levers, the ramp limit, depth by time, and how rest plugs in. It supersedes the first two sections of levers-and-limits.
+- [tests-on-fake-time](tests-on-fake-time.md): the tag `long`, a network in memory, rates for known bugs, and the time that CI takes.
+- [one-kind-of-limit](one-kind-of-limit.md): limits and levers, the ramp limit, depth by time, and how rest plugs in.
 - [attempt-as-a-state-machine](attempt-as-a-state-machine.md): a request as one step function, its proof on recorded traces, and typed reasons.
 - [finding-room](finding-room.md): why a slow search lost a cut, the designs that were tried, and the rounds, room and notices that were built.
 - [placement-on-separate-machines](placement-on-separate-machines.md): a unit at full size and three sites with that search, and where the time goes now.
@@ -27,7 +31,7 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [learning-the-floor](learning-the-floor.md): learning in a cut how tightly a site really packs, and why a rack still dips it.
 - [status-from-the-forecast](status-from-the-forecast.md): one forecast for status, and why one wrong run in 100 is out of reach.
 - [riding-through-faults](riding-through-faults.md): the least dip that physics allows when links, a site or the controllers are lost, and each gain.
-- [one-price-for-a-context](one-price-for-a-context.md): how long contexts are placed, and the cuts with a tier, with none and with peers. It supersedes kept-contexts.
+- [one-price-for-a-context](one-price-for-a-context.md): how long contexts are placed, and the cuts with a tier, with none and with peers.
 - [real-tiers](real-tiers.md): two stores on real vLLM, agents' goodput beside HAProxy, and a tier that slows.
 - [gathering-agents](gathering-agents.md): where an agents' cut spends its time, turns that gather between cuts, and the hard holds.
 - [resting-machines](resting-machines.md): what makes a rest safe, the reserve, and why the day's goal is missed.
@@ -69,10 +73,10 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [ledgers-that-differ](ledgers-that-differ.md): noticing ledgers that 0.6.0 left different.
 - [sites-keep-comparing](sites-keep-comparing.md): how an area's call reaches and leaves every site.
 - [what-a-baseline-was-made-of](what-a-baseline-was-made-of.md): telling a cut from other falls with no memory.
-- [moves-that-keep-everything](moves-that-keep-everything.md): moving an answer only with its prompt and every field.
+- [moves-that-keep-everything](moves-that-keep-everything.md): moving an answer only with its prompt and every field. **Partly superseded** by [moves-that-cannot-be-exact](moves-that-cannot-be-exact.md).
 - [one-identity-for-an-answer](one-identity-for-an-answer.md): weights, template and adapter.
 - [names-at-an-engine](names-at-an-engine.md): the names by which clients reach an engine's shared state.
-- [transfers-that-outlive-their-calls](transfers-that-outlive-their-calls.md): memory that a fetch may still write.
+- [transfers-that-outlive-their-calls](transfers-that-outlive-their-calls.md): memory that a fetch may still write. **Partly superseded** by [what-an-engine-remembers](what-an-engine-remembers.md).
 - [terms-for-peers](terms-for-peers.md): when a peer may serve a request.
 - [scope-of-a-key](scope-of-a-key.md): what a caller's key is hashed with.
 - [checking-streamed-calls](checking-streamed-calls.md): catching a tool call that a streaming parser spoilt.
@@ -89,21 +93,18 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 
 - [open-set](open-set.md): why the controller opens and closes instances.
 - [lanes](lanes.md): arranging work before a command.
-- [likely-long](likely-long.md): a first try at steering long requests.
 - [lifetime-placement](lifetime-placement.md): placing each request by how long its kind runs.
-- [three-small-changes](three-small-changes.md): how 48 ms cost most of the offer, and what the quick cures gave.
 - [planner-redesign](planner-redesign.md): one price, one forecast and six loops.
 - [long-prompts-together](long-prompts-together.md): why small sites' offers were false, and the margin for that.
 - [forecast-variance](forecast-variance.md): margins as quantiles, and how they were chosen.
 - [flexible-work](flexible-work.md): which requests change model, ahead of a cut and for a rack's sake.
-- [affinity](affinity.md): prefix caches against lanes.
-- [kept-contexts](kept-contexts.md): where cache knowledge lives, and instances for agents' contexts.
+- [kept-contexts](kept-contexts.md): where cache knowledge lives, and instances for agents' contexts. **Partly superseded** by [one-price-for-a-context](one-price-for-a-context.md).
 - [one-floor](one-floor.md): one corrector for the power model.
 - [steering](steering.md): holding a cut by forecast.
-- [meter-as-witness](meter-as-witness.md): when to doubt the meter.
+- [meter-as-witness](meter-as-witness.md): when to doubt the meter. **Partly superseded** by [one-floor](one-floor.md) and [three-figures](three-figures.md).
 - [calibration](calibration.md): measuring an engine from outside.
 - [spending-the-allowances](spending-the-allowances.md): using all the latency and power that the settings allow.
-- [levers-and-limits](levers-and-limits.md): the allocator's levers in order of harm, and feeds as capped instances.
+- [levers-and-limits](levers-and-limits.md): the allocator's levers in order of harm, and feeds as capped instances. **Partly superseded** by [one-kind-of-limit](one-kind-of-limit.md).
 - [saving-power](saving-power.md): `between_cuts: save`, why packing broke the tail allowance, and what readiness really costs.
 - [three-figures](three-figures.md): the metered, own and forecast cuts, and why removing the bias does not end low readings.
 - [accelerator-ids](accelerator-ids.md): counting each accelerator once, and machines that leave in a cut.
@@ -114,12 +115,12 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [leasing-room](leasing-room.md): leases with no shared clock, how fast standby room must move, and two races that a property test found.
 - [enforcing-a-lease](enforcing-a-lease.md): leaky buckets at both leaders, why a rate alone made things worse, and the price of bounding moved answers.
 - [a-reserve-for-moved-answers](a-reserve-for-moved-answers.md): why the reserve follows the granter's room, and not the lease.
-- [pricing-a-grant](pricing-a-grant.md): why a limited receiver withdrew its grants, and why a small one still downgrades.
+- [pricing-a-grant](pricing-a-grant.md): why a limited receiver withdrew its grants, and why a small one still downgrades. **Partly superseded** by [one-price-for-a-context](one-price-for-a-context.md).
 - [leaving-a-lost-site](leaving-a-lost-site.md): the real client was slower than drills assumed, and why a dark site took a wrong baseline.
 - [trimming-a-cut](trimming-a-cut.md): where a hold's noise comes from, and the one lever that is fast enough.
-- [gathering-long-answers](gathering-long-answers.md): what stays awake five minutes into a saving site's cut, and why tighter packing did not help.
+- [gathering-long-answers](gathering-long-answers.md): what stays awake five minutes into a saving site's cut, and why tighter packing did not help. **Partly superseded** by [one-price-for-a-context](one-price-for-a-context.md).
 - [fleet-faults-by-promise](fleet-faults-by-promise.md): random fault schedules, sorted by the promise that each breaks.
-- [guests-and-caches](guests-and-caches.md): why receivers' hits fall, and a saving site's offer and depth.
+- [guests-and-caches](guests-and-caches.md): why receivers' hits fall, and a saving site's offer and depth. **Partly superseded** by [one-price-for-a-context](one-price-for-a-context.md).
 - [forwarding-a-request](forwarding-a-request.md): one round trip, never twice without a fault, and what silence and lost packets taught.
 - [sending-work-away](sending-work-away.md): the lever, flows that stay whole, and what the fleet reaches.
 - [trust-and-the-link](trust-and-the-link.md): pins for peers, finding their routers, one round trip, and why events cross as deltas.
@@ -132,7 +133,7 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 
 - [goodput](goodput.md): the roofline for conversations, why misses ran away, and each change's gain.
 - [trusting-a-cache](trusting-a-cache.md): a turn behind a false hit, a system prompt counted many times, and hits that passed for speed.
-- [cost-of-a-refusal](cost-of-a-refusal.md): short searches in a full pool.
+- [cost-of-a-refusal](cost-of-a-refusal.md): short searches in a full pool. **Partly superseded** by [finding-room](finding-room.md).
 - [grouping-by-opening](grouping-by-opening.md): placing a new request by its system prompt, and goodput on workloads that nothing was tuned on.
 - [small-pools](small-pools.md): why 4 to 8 instances fell behind a hash, what the recovery gap costs on 5 to 7, and hits that collapsed in an overload.
 - [telling-tenants-apart](telling-tenants-apart.md): what each signal gains on a reseller's key, and why pinning survivors does not pay.
@@ -153,23 +154,18 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [response-pipeline](response-pipeline.md): one path from an engine's events to the client.
 - [transport](transport.md): the link between a router and a gate.
 - [relay](relay.md): what a token costs in CPU and memory.
-- [data-path](data-path.md): the same with the gates counted: the roofline, each technique's gain, and the routers' own HTTP/2.
+- [data-path](data-path.md): the same with the gates counted: the roofline, each technique's gain, and the routers' own HTTP/2. **Partly superseded** by [standard-http2](standard-http2.md).
 - [speed-through-every-interface](speed-through-every-interface.md): what each change to the relay gains, and why short requests still cost far more than through nginx.
 - [standard-http2](standard-http2.md): why that HTTP/2 was deleted, and plain limits on headers.
 - [waking-up](waking-up.md): why what is left of a token's cost is waking threads.
-- [keys-on-a-table](keys-on-a-table.md): why the registrars went, and what a router does with a handle, a record and a second client. It replaces the designs of the five entries after the next.
+- [keys-on-a-table](keys-on-a-table.md): why the registrars went, and what a router does with a handle, a record and a second client.
 - [key-table](key-table.md): the table's rules and model, telling a new site from a wiped one, and what each change gave its speed.
-- [keys](keys.md): running a request once for each idempotency key, up to 0.4.0.
-- [sealing-answers](sealing-answers.md): one answer for a key, whatever fails.
-- [arbiters-and-diaries](arbiters-and-diaries.md): keys on a site of two gates, and through restarts.
-- [fencing-rosters](fencing-rosters.md): one rule for changes of the gates, in a split too.
-- [runs-and-origins](runs-and-origins.md): why no node is believed on the word of its disk.
 - [asking-in-the-clients-mode](asking-in-the-clients-mode.md): why unstreamed requests stay unstreamed, and how admission follows them unseen.
 - [continuing-from-token-ids](continuing-from-token-ids.md): where the ids come from, who parses after a move, and the bounds on counts.
 - [writing-doubtful-moves-afresh](writing-doubtful-moves-afresh.md): how a move finds tokens and calls that it would lose, and what that costs.
 - [checked-connections](checked-connections.md): where a model and its revision are checked, and what a proxy can still hide.
 - [engines-that-do-not-serve](engines-that-do-not-serve.md): one rule for draining, empty and sleeping engines, and for adapters.
-- [continuing-an-answer](continuing-an-answer.md): moving an answer to another engine.
+- [continuing-an-answer](continuing-an-answer.md): moving an answer to another engine. **Partly superseded** by [asking-in-the-clients-mode](asking-in-the-clients-mode.md) and [continuing-from-token-ids](continuing-from-token-ids.md).
 - [proof-on-the-serving-path](proof-on-the-serving-path.md): finding out that an engine continues answers and applies adapters.
 - [unforeseen-work](unforeseen-work.md): a slow engine, or only a longer prompt than it looked.
 - [streaming-reasoning](streaming-reasoning.md): streaming output that may start again.
@@ -188,7 +184,7 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 ## Commands and controllers
 
 - [raft-for-commands](raft-for-commands.md): what goes through Raft, and what does not.
-- [what-a-command-means](what-a-command-means.md): postponing, releasing and notice.
+- [what-a-command-means](what-a-command-means.md): postponing, releasing and notice. **Partly superseded** by [ceilings-by-name](ceilings-by-name.md).
 - [several-commands](several-commands.md): keeping every command in force, and ceilings that do not bind.
 - [tickets](tickets.md): why a late copy of a change does nothing.
 - [slow-disk](slow-disk.md): a leader whose disk hangs.
@@ -227,7 +223,7 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [separate-physics](separate-physics.md): a simulator that shares nothing with the product.
 - [virtual-time](virtual-time.md): drills with no clock.
 - [drill-speed](drill-speed.md): what a drill, a plan and CI cost, and what made them cheaper.
-- [one-implementation](one-implementation.md): the same router code in both kinds of drill.
+- [one-implementation](one-implementation.md): the same router code in both kinds of drill. **Partly superseded** by [attempt-as-a-state-machine](attempt-as-a-state-machine.md).
 - [fleet-drills](fleet-drills.md): keeping sites in step, and what a fleet's drill costs.
 - [groups-in-the-simulator](groups-in-the-simulator.md): ranks in lockstep, prefill workers and shared system prompts.
 - [real-vllm](real-vllm.md): running all of vLLM but its forward pass, and the main job on it.
@@ -242,7 +238,6 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [checking-the-keys](checking-the-keys.md): records of the key table and the handle under faults.
 - [checking-the-release](checking-the-release.md): all features together on real processes; a quiet site that kept no feed's ceiling, and a job that stopped waiting.
 - [upgrading-to-0.6](upgrading-to-0.6.md): every release's files, the upgrade and the way back, and the manual as a new user meets it.
-- [tests-on-two-cores](tests-on-two-cores.md): why the heaviest test packages take turns on a small machine.
 - [checking-the-fleet](checking-the-fleet.md): 18 records of three real sites under faults, five fixes, and one that gained nothing.
 - [checking-kubernetes](checking-kubernetes.md): an independent check of the chart, canaries and the gateway.
 - [checking-separate-prefill](checking-separate-prefill.md): seven records under faults and comparisons on real vLLM, which found nine faults.
@@ -256,3 +251,17 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [earlier-performance](earlier-performance.md): 0.5.0's page on performance, with the runs on 772 and 40 machines.
 - [what-can-be-deleted](what-can-be-deleted.md): the search for dead and repeated code, and why longer detours and renewal through them stay.
 - [separate-machines](separate-machines.md): all of Larkspur on many hosts.
+
+## Superseded
+
+These designs are no longer in the product. Each says why it was tried, and its successor why it went.
+
+- [affinity](affinity.md): prefix caches against lanes. Superseded by [kept-contexts](kept-contexts.md) and [one-price-for-a-context](one-price-for-a-context.md).
+- [keys](keys.md): running a request once for each idempotency key, up to 0.4.0. Superseded by [keys-on-a-table](keys-on-a-table.md).
+- [sealing-answers](sealing-answers.md): one answer for a key, whatever fails. Superseded by [keys-on-a-table](keys-on-a-table.md).
+- [arbiters-and-diaries](arbiters-and-diaries.md): keys on a site of two gates, and through restarts. Superseded by [keys-on-a-table](keys-on-a-table.md).
+- [fencing-rosters](fencing-rosters.md): one rule for changes of the gates, in a split too. Superseded by [keys-on-a-table](keys-on-a-table.md) and [roster-in-the-ledger](roster-in-the-ledger.md).
+- [runs-and-origins](runs-and-origins.md): why no node is believed on the word of its disk. Superseded by [keys-on-a-table](keys-on-a-table.md) and [roster-in-the-ledger](roster-in-the-ledger.md).
+- [likely-long](likely-long.md): a first try at steering long requests. Superseded by [lifetime-placement](lifetime-placement.md).
+- [three-small-changes](three-small-changes.md): how 48 ms cost most of the offer, and what the quick cures gave. Superseded by [planner-redesign](planner-redesign.md).
+- [tests-on-two-cores](tests-on-two-cores.md): why the heaviest test packages take turns on a small machine. Superseded by [tests-on-fake-time](tests-on-fake-time.md).

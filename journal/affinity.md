@@ -1,6 +1,6 @@
 # Affinity against lanes
 
-This is the design of 0.2.0 and 0.3.0. [Keeping long contexts through a cut](kept-contexts.md) replaced it.
+**Superseded** by [kept-contexts](kept-contexts.md) and [one-price-for-a-context](one-price-for-a-context.md). This is the design of 0.2.0 and 0.3.0.
 
 ## The problem
 

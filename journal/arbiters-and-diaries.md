@@ -1,5 +1,7 @@
 # Arbiters and diaries
 
+**Superseded** by [keys-on-a-table](keys-on-a-table.md). Arbiters and diaries were removed in 0.6.0.
+
 [Sealing an answer](sealing-answers.md) made a key safe, and left small sites refusing keys that 0.4.0 served. All engines here are simulated or mock ones.
 
 ## The problem

@@ -1,6 +1,6 @@
 # Continuing an answer
 
-Release 0.6.0 replaced parts of this: see [asking in the client's mode](asking-in-the-clients-mode.md) and [continuing from token ids](continuing-from-token-ids.md).
+**Partly superseded** by [asking-in-the-clients-mode](asking-in-the-clients-mode.md) and [continuing-from-token-ids](continuing-from-token-ids.md). Those are of 0.6.0.
 
 ## The problem
 

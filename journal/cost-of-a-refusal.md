@@ -1,5 +1,7 @@
 # What a refusal costs
 
+**Partly superseded** by [finding-room](finding-room.md). Routers now ask gates in rounds.
+
 All figures are from simulated accelerators in virtual time. The overload is the reference traffic with 7 requests a second more for each large instance, of 2,000 tokens in and 150 out, and a cut at 45 s of 90.
 A third of all requests are refused.
 

@@ -1,5 +1,7 @@
 # Counting the gates
 
+**Partly superseded** by [standard-http2](standard-http2.md). The routers' own HTTP/2 server was deleted.
+
 The first sections are of 0.3.0. [The second round](#the-second-round) is today's design, and [a third](waking-up.md) looked for what is left.
 
 ## The problem

@@ -1,5 +1,7 @@
 # Fencing a roster
 
+**Superseded** by [keys-on-a-table](keys-on-a-table.md) and [roster-in-the-ledger](roster-in-the-ledger.md). Fences were removed in 0.6.0.
+
 [Sealing](sealing-answers.md) and [diaries](arbiters-and-diaries.md) left a key with two answers where a split met a change of the gates. Each case had its own guard, and each guard had a hole. All engines here are simulated or mock ones.
 
 ## The problem

@@ -1,5 +1,7 @@
 # Gathering the longest answers at a site that saves power
 
+**Partly superseded** by [one-price-for-a-context](one-price-for-a-context.md). The keepers that this entry speaks of were deleted in 0.8.0.
+
 Figures are from virtual time on simulated accelerators, in kW at a fifth of the size. Each row is one run.
 
 ## The problem

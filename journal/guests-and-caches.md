@@ -1,5 +1,7 @@
 # What guests do to a receiver's cache hits
 
+**Partly superseded** by [one-price-for-a-context](one-price-for-a-context.md). The keepers that this entry speaks of were deleted in 0.8.0.
+
 Figures are from virtual time on simulated accelerators. They are percent of the receivers' long turns.
 
 ## The problem

@@ -1,6 +1,6 @@
 # Keeping long contexts through a cut
 
-Keepers were deleted in 0.8.0, for [prices](one-price-for-a-context.md). The directory and the rule for short contexts stay.
+**Partly superseded** by [one-price-for-a-context](one-price-for-a-context.md). Keepers were deleted in 0.8.0. The directory and the rule for short contexts stay.
 
 This replaces the hashed homes of [Affinity against lanes](affinity.md). All figures are from simulated accelerators in virtual time. Unless they say otherwise, they are real coding-agent sessions at 15 turns a second
 beside hours 9, 11 and 20 of a real day, on a fifth of Larkspur with kW times five. A long turn has 33,000 tokens or more, and hits if over half of it was cached. One run has about 600 of them, so a hit rate moves by 2 points by chance.

@@ -1,6 +1,6 @@
 # Running a keyed request once
 
-This is the design up to 0.4.0. [Sealing an answer](sealing-answers.md) has what replaced its stand-ins and its guesses about readers.
+**Superseded** by [keys-on-a-table](keys-on-a-table.md). This is the design up to 0.4.0. [Sealing](sealing-answers.md) came between. Only its way of counting a key's cap is still used.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Levers and limits in one allocator
 
+**Partly superseded** by [one-kind-of-limit](one-kind-of-limit.md). That replaces "The shape" and "How the rest plug in".
+
 Figures are from virtual time on simulated accelerators, at a fifth of Larkspur, unless a row says otherwise.
 
 ## The problem

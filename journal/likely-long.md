@@ -1,6 +1,6 @@
 # Steering likely-long requests
 
-This decision was later reversed, on the clients of a real service: see [lifetime placement](lifetime-placement.md). The `told-lengths` rival has replaced `by-key`.
+**Superseded** by [lifetime-placement](lifetime-placement.md). This decision was reversed, on the clients of a real service. The `told-lengths` rival has replaced `by-key`.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # The meter is a witness, not an oracle
 
+**Partly superseded** by [one-floor](one-floor.md) and [three-figures](three-figures.md). A bound replaced the filter, and status now has three figures.
+
 All figures are from simulated accelerators and a simulated meter.
 
 ## The problem

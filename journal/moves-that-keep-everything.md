@@ -1,5 +1,7 @@
 # Moves that keep the prompt and every field
 
+**Partly superseded** by [moves-that-cannot-be-exact](moves-that-cannot-be-exact.md). That takes up "What is left".
+
 All runs here are of real engines with tiny models on CPUs. None had an accelerator.
 
 ## The problem

@@ -1,5 +1,7 @@
 # One router, for real and in virtual time
 
+**Partly superseded** by [attempt-as-a-state-machine](attempt-as-a-state-machine.md). Drills still share the router's code, but its interface is now one step function.
+
 ## The problem
 
 The virtual drill shared placement and admission with the product, but had its own router and client. Read side by side, the copy had no key claims,

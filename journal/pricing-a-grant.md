@@ -1,5 +1,7 @@
 # Pricing a grant
 
+**Partly superseded** by [one-price-for-a-context](one-price-for-a-context.md). The keepers that this entry speaks of were deleted in 0.8.0.
+
 Since 0.8.0 there are no keepers, and a grant [charges a miss only to guests who have yet to come](one-price-for-a-context.md#what-building-it-changed).
 
 [The second check of the fleet](checking-the-fleet.md) left four problems. Each was reproduced in virtual time or a unit test. All figures are from simulated accelerators.

@@ -1,5 +1,7 @@
 # Runs and origins
 
+**Superseded** by [keys-on-a-table](keys-on-a-table.md) and [roster-in-the-ledger](roster-in-the-ledger.md). Origins were removed in 0.6.0.
+
 [Fencing](fencing-rosters.md) and [diaries](arbiters-and-diaries.md) left keys with two answers where a node had just started and was taken for the one before it. All engines here are simulated or mock ones.
 
 ## Routers

@@ -1,5 +1,7 @@
 # Sealing an answer
 
+**Superseded** by [keys-on-a-table](keys-on-a-table.md). Registrars and seals were removed in 0.6.0.
+
 ## The problem
 
 In 0.4.0 a router that found no trace of a key ran it. [Stand-ins, doubts and a list of readers](keys.md) made that rare, and each had a case that it missed: a split, a healed link, a changed roster,

@@ -1,6 +1,6 @@
 # The tests on two cores
 
-**Superseded** by [the tests on fake time](tests-on-fake-time.md). The lock that this entry describes now matters only with the tag `long`.
+**Superseded** by [tests-on-fake-time](tests-on-fake-time.md). The lock that this entry describes now matters only with the tag `long`.
 
 ## The problem
 

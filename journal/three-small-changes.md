@@ -1,5 +1,7 @@
 # Three small changes to 0.3.0's planner
 
+**Superseded** by [planner-redesign](planner-redesign.md). The planner that these changes mended was rewritten in 0.4.0.
+
 Figures are from virtual time on simulated accelerators, on one seed at a fifth of Larkspur, with power multiplied by five.
 An hour of the real day is watched for 420 s, and then asked for an impossible cut. "Truth" is the most that would have been firm then.
 

@@ -1,5 +1,7 @@
 # Transfers that outlive their calls
 
+**Partly superseded** by [what-an-engine-remembers](what-an-engine-remembers.md). That replaces "With no record".
+
 vLLM 0.10.2 frees a request's blocks when its connection closes, and does not cancel the transfer that is filling them ([LK1](bugs/LK1-aborted-fetch-writes-into-other-answers.md)).
 A live gate can simply keep the call open. The hard part is a gate that is killed: its successor must learn that a transfer is outstanding, and then that it has ended.
 The options were compared by reading vLLM's source. Only those in bold were built.

@@ -1,5 +1,7 @@
 # A command means what was confirmed
 
+**Partly superseded** by [ceilings-by-name](ceilings-by-name.md). A ceiling now replaces a command, or is replaced, only by name.
+
 ## The problems
 
 - A cut that was postponed with `replaces` still ran in full. The rule read `replaces` as "end that one when this one starts", even for one that had not begun.
