@@ -263,7 +263,8 @@ func TestAPeersBadMessagesReachNoEngine(t *testing.T) {
 		forward := func(edit func(*gatelink.Forward)) (verdict wire.Verdict) {
 			f := gatelink.Forward{Commit: gatelink.Commit{Body: []byte(`{"model":"large","length":1,"messages":[{"role":"user","content":"a"}]}`)}}
 			f.Forward = wire.Forward{
-				MayRunIn: fleet.Anywhere, Class: "large", PerTokenMs: 1000, Models: []wire.Model{{Pool: fleet.Large, Name: largeModel}}, FirstLeftS: 1, DecideS: 1,
+				MayRunIn: fleet.Anywhere, Class: "large", PerTokenMs: 1000, MaxGapS: 1000, Models: []wire.Model{{Pool: fleet.Large, Name: largeModel}},
+				FirstLeftS: 1, DecideS: 1,
 			}
 			edit(&f)
 			stream, err := link.Open(t.Context(), to)
