@@ -19,6 +19,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/command"
 	"github.com/ebbgate/ebbgate/internal/core/membership"
+	"github.com/ebbgate/ebbgate/internal/core/rest"
 )
 
 var writeFixture = flag.Bool("write-fixture", false, "write testdata for the present format; never rewrite a released one")
@@ -78,16 +79,50 @@ func stateJSON(t *testing.T, c *cluster) (text []byte) {
 // fixtureS is long enough to fill a block of samples.
 const fixtureS = blockSamples + 1
 
+// scheduleEntries load a day's ceilings, revise them, and load and release another day's. The first is in force at once.
+func scheduleEntries(round string) []command.Entry {
+	day := func(id, replaces string, start time.Time) *command.Schedule {
+		return &command.Schedule{
+			ID: round + id, Replaces: replaces, Margin: new(0.01), RampDownKWPerS: 40, RampUpKWPerS: 30, ReleaseS: new(45.0), Note: "utility",
+			Ceilings: []command.Ceiling{
+				{StartAt: start, EndAt: start.Add(time.Hour), LimitKW: new(6000.0)},
+				{StartAt: start.Add(2 * time.Hour), EndAt: start.Add(3 * time.Hour), LimitKW: new(4500.0)},
+			},
+		}
+	}
+	now := time.Now()
+	return []command.Entry{
+		{By: "ana", Schedule: day("-today", "", now), Baseline: command.Baseline{PowerKW: 5600, RampUpKWPerS: 25}},
+		{By: "ana", Schedule: day("-draft", "", now.Add(48*time.Hour))},
+		{By: "ana", Schedule: day("-revised", round+"-draft", now.Add(48*time.Hour)), Warnings: map[string]string{round + "-revised:2": "out of reach"}},
+		{By: "ana", Schedule: day("-dropped", "", now.Add(72*time.Hour))},
+		{By: "bo", Unschedule: new(round + "-dropped")},
+	}
+}
+
+// restEntries leave one machine in each stored state of a rest, and bring a fifth back into service.
+func restEntries(round string, revision uint64) (entries []command.Entry) {
+	steps := []rest.State{rest.Clearing, rest.Stopping, rest.Off, rest.Waking, rest.Awake}
+	for at, state := range steps {
+		change := &rest.Change{From: revision + uint64(at), To: map[string]rest.State{}, WakeAt: time.Now().Add(time.Hour)}
+		for machine := at; machine < len(steps); machine++ {
+			change.To[fmt.Sprint(round, "-", machine)] = state
+		}
+		entries = append(entries, command.Entry{Rest: change})
+	}
+	return entries
+}
+
 func makeFixture(t *testing.T, c *cluster, fixture string) {
 	c.StartAll()
 	l := c.Member("c0")
 	l.machine.state.Retired = make([]command.Command, blockCommands+1)
 	l.machine.state.Retired[0] = command.Command{Request: command.Request{ID: "retired"}, By: "ana"}
 	c.observe("c0", 0, fixtureS)
-	older, rest := split(l.machine.state.Record.Periods, fixtureS/int(command.PeriodS))
+	older, newer := split(l.machine.state.Record.Periods, fixtureS/int(command.PeriodS))
 	grown, err := l.machine.archive.with(l.cfg, contents{Record: command.Record{Periods: older}})
 	require.NoError(t, err)
-	l.machine.archive, l.machine.state.Record.Periods = grown, rest
+	l.machine.archive, l.machine.state.Record.Periods = grown, newer
 	for i, round := range []string{"in-snapshot", "in-log"} {
 		ms := time.Now().UnixMilli()
 		users := command.Users{Accepted: 1, Refused: 2, Finished: 3, Late: 4, Flex: 5, FlexSmall: 6, FirstTokenS: 7, PerTokenS: 8}
@@ -128,6 +163,10 @@ func makeFixture(t *testing.T, c *cluster, fixture string) {
 			{RaiseEpoch: new(uint64(5))},
 			{},
 		} {
+			_, err := l.Apply(t.Context(), entry)
+			require.NoError(t, err)
+		}
+		for _, entry := range append(scheduleEntries(round), restEntries(round, l.machine.state.Rests.Number())...) {
 			_, err := l.Apply(t.Context(), entry)
 			require.NoError(t, err)
 		}

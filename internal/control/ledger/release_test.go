@@ -19,7 +19,7 @@ import (
 var releases = []struct {
 	name        string
 	entryFormat uint64
-}{{"0.2.0", 1}, {"0.3.0", 2}, {"0.4.0", 4}, {"0.5.0", 5}, {"0.1.0", 1}, {"0.6.0", 6}, {"0.7.0", 7}}
+}{{"0.2.0", 1}, {"0.3.0", 2}, {"0.4.0", 4}, {"0.5.0", 5}, {"0.1.0", 1}, {"0.6.0", 6}, {"0.7.0", 7}, {"0.8.0", 8}}
 
 // unpackRelease puts a release's files in place: the members named, or else all.
 func (c *cluster) unpackRelease(name string, members ...string) {

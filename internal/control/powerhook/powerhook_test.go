@@ -155,6 +155,24 @@ func TestNothingIsShutDownThatIsNotOnDisk(t *testing.T) {
 	})
 }
 
+// Release 0.8.0 wrote this file 10 s after it was told to rest machine a for 300 s.
+func TestTheFileOfFormat1StillWakesItsMachinesOnTime(t *testing.T) {
+	withHook(t, func(r *rig) {
+		r.stop()
+		time.Sleep(10 * time.Second)
+		require.NoError(r.t, r.hall.ShutDown(r.t.Context(), "a"))
+		require.NoError(r.t, os.RemoveAll(r.cfg.Dir))
+		require.NoError(r.t, os.CopyFS(r.cfg.Dir, os.DirFS("testdata/format-1")))
+		r.start()
+		_, err := r.client.Send(r.t.Context(), resting(1, "b"))
+		require.ErrorContains(r.t, err, "superseded")
+		time.Sleep(285 * time.Second)
+		assert.False(r.t, r.on("a"))
+		time.Sleep(15 * time.Second)
+		assert.True(r.t, r.on("a"))
+	})
+}
+
 func TestADamagedFileDoesNotKeepMachinesOff(t *testing.T) {
 	withHook(t, func(r *rig) {
 		_, err := r.client.Send(r.t.Context(), resting(1, "a"))
