@@ -44,9 +44,13 @@ func TestAPromptThatItsEngineDefersLeavesWhileLaterOnesAreServed(t *testing.T) {
 			work   run.Work
 			everyS float64
 		}{"streams": {plain, 0.5}, "many streams": {plain, 0.1}, "unstreamed answers": {works["unstreamed"], 0.5}, "nothing": {}} {
-			for meterName, m := range map[string]meter{"token counter": countsTokens, "step counter": countsSteps} {
-				t.Run(name+", beside "+beside+", with a "+meterName, func(t *testing.T) {
-					r := provenRig(t, m)
+			for maker, shows := range map[string]struct {
+				meter    meter
+				logSteps int
+			}{"vLLM": {meter: countsTokens}, "llama.cpp": {meter: countsSteps}, "SGLang": {countsSteps, 40}} {
+				t.Run(name+", beside "+beside+", with the gauges of "+maker, func(t *testing.T) {
+					r := provenRig(t, shows.meter)
+					r.logSteps = shows.logSteps
 					earlier := r.start(works["unstreamed"], withholding)
 					r.pass(5)
 					j := r.start(deferred, queueing)

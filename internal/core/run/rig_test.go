@@ -77,6 +77,9 @@ type rig struct {
 	otherRank bool
 	// scrapeSteps, if set, is how many steps a scrape waits for its answer.
 	scrapeSteps, scrapeWaited int
+	// logSteps, if set, is how many of its steps the engine keeps the gauges of its log's last line for, as SGLang does.
+	logSteps int
+	lastLine health.Gauges
 	// slowdown, if set, is how many of the rig's steps the engine takes for one.
 	slowdown         int
 	generated, steps int
@@ -166,6 +169,10 @@ func (r *rig) step() {
 		}
 	}
 	r.steps += min(r.generated-before, 1)
+	if r.logSteps > 0 && float64(r.steps/r.logSteps) > r.lastLine.Progress {
+		r.lastLine = r.currentGauges()
+		r.lastLine.Progress, r.lastLine.HasKV, r.lastLine.Lagging = float64(r.steps/r.logSteps), true, true
+	}
 }
 
 func (r *rig) answer() (answered bool) {
@@ -200,7 +207,14 @@ func (r *rig) answer() (answered bool) {
 	return open.Probe || open.Canary
 }
 
-func (r *rig) gauges() (gauges health.Gauges) {
+func (r *rig) gauges() health.Gauges {
+	if r.logSteps > 0 {
+		return r.lastLine
+	}
+	return r.currentGauges()
+}
+
+func (r *rig) currentGauges() (gauges health.Gauges) {
 	if r.meter == noMetrics || r.dead {
 		return gauges
 	}
