@@ -290,3 +290,18 @@ func TestAPartThatItsSiteEndedBeforeFormat7DoesNotEndItsCallThen(t *testing.T) {
 		assert.Equal(t, f.now, call.Ended(part.Ending()).End, name)
 	}
 }
+
+func TestAPartsRestsEndWhenAScheduledCallReplacesItsOwn(t *testing.T) {
+	const awakeKW = 900
+	f := newAreaFleet(t)
+	f.mustCall("deep", 1000, "")
+	easedAt := f.now.Add(400 * time.Second)
+	_, err := f.apply("a", command.Entry{
+		By: "operator", Submit: &command.Request{ID: "eased", Area: "south", CutKW: new(20.0), ForS: 600, StartAt: easedAt, Replaces: "deep"},
+		Parts: []command.Part{{Site: "a", KW: 10}, {Site: "b", KW: 10}},
+	})
+	require.NoError(t, err)
+	f.settle("b")
+	agenda := f.sites["b"].Agenda()
+	assert.WithinDuration(t, easedAt, agenda.HeldUntil(f.now, awakeKW), time.Millisecond)
+}
