@@ -76,5 +76,5 @@ The alarm now goes by the kernel's count of rings, and sets the timer again if t
 
 - **Routers that share a host can drown it.** One host had six, each with about 2,200 links. At 253 s it lost five of its eight cores, and a second later it was sending three times its usual segments, and losing many.
   Its echoes then took up to 11 s, until the run ended. One router gave up 2,237 links, and a second host did much the same. That made 36 of the second runs, and most of the refusals.
-  The likely cause is that each gate found down sets off 16 pings, and each link given up a new handshake. Neither is paced. That is not mended, and the second run did not meet it.
+  The likely cause is that each gate found down sets off 16 pings, and each link given up a new handshake. Neither was paced, and the second run did not meet it. [It has since been reproduced and mended](a-flood-of-pings.md).
 - **A gate with few links [cannot tell that it stalls](a-stalling-gate.md#what-is-left).** The other 8 second runs were on one gate host, in two stalls of over half a second. The second run's one was on a stalled gate host too.

@@ -133,6 +133,7 @@ type Reach struct {
 	survey                              survey
 	witness                             witness
 	rounds                              rounds
+	pace                                pace
 	// late has the gates whose last reply took longer than PromptS.
 	late map[Gate]bool
 	// lagging counts each gate's latest replies in a row that lagged.
@@ -364,6 +365,7 @@ func (r *Reach) Ponged(gate Gate, roundTripS float64) bool {
 	r.Answered(gate, roundTripS)
 	_, down := r.down[gate]
 	r.survey.answered[r.survey.at]++
+	r.pace.ponged(Queue((roundTripS - r.path.baseS) / r.stretch))
 	down = down && roundTripS <= r.PatienceS(gate, 0)
 	if down {
 		r.forget(gate)
@@ -384,7 +386,17 @@ func (r *Reach) Tick() (pings []Gate) {
 	r.survey.tick()
 	r.lossyLinks.Tick(TickS)
 	r.lossyGates.Tick(TickS)
+	r.countSilent()
 	count := pingsPerLoss * r.newlyDown
+	retries, paced := r.pace.tick(r.silent+len(r.lagging), r.ticks-r.witness.sentTick, r.Queue())
+	switch {
+	case paced:
+		count = 0
+	case r.ticks%retryTicks == 0:
+		retries = len(r.down) + len(r.lagging)
+	default:
+		retries = 0
+	}
 	// One slow reply may be the start of a queue. And with clients sent away, only pings can show when they may come back.
 	stirs := Queue(r.path.latestQueueS() / r.stretch).Pressed()
 	if stirs || r.Queue().Pressed() || r.lateShare > lossyShare {
@@ -393,21 +405,17 @@ func (r *Reach) Tick() (pings []Gate) {
 		count++
 	}
 	r.newlyDown = 0
-	r.countSilent()
-	retry := r.ticks%retryTicks == 0 && len(r.down)+len(r.lagging) > 0
 	first := r.random.IntN(len(r.gates) + 1)
-	for i := 0; i < len(r.gates) && (count > 0 || retry); i++ {
+	for i := 0; i < len(r.gates) && count+retries > 0; i++ {
 		gate := r.gates[(first+i)%len(r.gates)]
-		if _, down := r.down[gate]; (down || r.lagging[gate] > 0) && retry {
-			pings = append(pings, gate)
+		if _, down := r.down[gate]; (down || r.lagging[gate] > 0) && retries > 0 {
+			pings, retries = append(pings, gate), retries-1
 		} else if !down && count > 0 {
 			pings, count = append(pings, gate), count-1
 			r.survey.sent[r.survey.at]++
 		}
 	}
-	if retry {
-		pings = append(pings, r.downAfar...)
-	}
+	pings = append(pings, r.downAfar[:min(retries, len(r.downAfar))]...)
 	return r.rounds.addDoubted(pings)
 }
 
