@@ -23,7 +23,6 @@
 - Golden runs pin what happens, and judge none of it.
 - A site of 35 large instances with agents [cuts two or three instances less deeply](contexts-beside-lanes.md#three-golden-commands-that-had-slowed) than 0.7.0 did. At 260 instances there is no such gap.
 - A site that packs more loosely than forecast [learns that only in a cut](learning-the-floor.md), so its first offer is too high. That was about 10% on noisy separate machines, where the loop has not run. On quieter ones the offer was virtual time's.
-- Six routers on one starved host [flooded it](a-campus-on-separate-machines.md#what-else-the-first-run-showed), probably with pings and dials, and did not recover in 45 s. There is no test.
 - A host that stalls with little warning [still has an answer run twice](a-stalling-gate.md#what-is-left): 2 of 4.5 million did on quiet hosts.
 - Since prices came in, the pin of `fleet-with-faults` has had needless waits at `east-1`, and mostly a few refusals at `west-1`. It had neither in 0.7.0.
 - Machines that wake to pad a baseline are not caught ahead of a ceiling, within 30 minutes of another cut, or beside any fault.
