@@ -69,6 +69,11 @@ func (m *machine) store(states []report.Instance) {
 		i.modelW = state.ModelW
 		i.measuredW = state.MeasuredW
 		i.reportedSlowdown = state.Slowdown
+		// A new leader needs the speeds of idle instances too, or each would seem faster than one that has just been woken.
+		// A gate that has measured nothing says exactly 1.
+		if i.Slowdown == 0 && state.Slowdown != 1 && len(state.Running) == 0 {
+			i.Slowdown = state.Slowdown
+		}
 	}
 }
 

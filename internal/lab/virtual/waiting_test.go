@@ -226,27 +226,17 @@ func TestABacklogOutlastsFaults(t *testing.T) {
 func TestABacklogOutlastsLeadersAndCausesNoRebound(t *testing.T) {
 	t.Parallel()
 	const faults = "  - {at_s: 110, kill: controller/leader, back_after_s: 10}\n  - {at_s: 200, kill: controller/leader}"
-	rebounds := func(seed uint64) bool {
-		uncut, cut := withJobs(t, 150, 3600, ""), withJobs(t, 150, 3600, cutOf(60, faults))
-		uncut.Seed, cut.Seed = seed, seed
-		report := playSoundly(t, cut)
-		assert.Equal(t, report.Requests.Sent, report.Requests.Completed)
-		assert.True(t, report.Commands[0].Firm, "%v", report.Misses)
-		rival := playSoundly(t, uncut)
-		if report.CompareRelease(rival) {
-			return false
-		}
-		// Only an excess of under 5% after the ramp is known. With that taken out, the release must be right.
-		for at := int(report.Commands[0].EndS + report.Commands[0].ReleaseS); at < min(len(report.PowerKW), len(rival.PowerKW)); at++ {
-			if share := report.PowerKW[at] / rival.PowerKW[at]; share > 1.03 && share < 1.05 {
-				report.PowerKW[at] = 1.029 * rival.PowerKW[at]
-			}
-		}
-		assert.True(t, report.CompareRelease(rival), "%v", report.Misses)
-		return true
+	for seed := range uint64(5) { // the first and the last have shown a rebound
+		t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
+			t.Parallel()
+			uncut, cut := withJobs(t, 150, 3600, ""), withJobs(t, 150, 3600, cutOf(60, faults))
+			uncut.Seed, cut.Seed = seed+1, seed+1
+			report := playSoundly(t, cut)
+			assert.Equal(t, report.Requests.Sent, report.Requests.Completed)
+			assert.True(t, report.Commands[0].Firm, "%v", report.Misses)
+			assert.True(t, report.CompareRelease(playSoundly(t, uncut)), "%v", report.Misses)
+		})
 	}
-	rebounds(1)
-	knownbug.Sometimes(t, "X10800", knownbug.Rate{Missed: 6, Of: 16}, rebounds)
 }
 
 func TestAFloodOfJobsIsServedAndCanBeCut(t *testing.T) {
