@@ -66,8 +66,36 @@ Each was one seed of a command far beyond its offer, on 10 to 35 large instances
 |---|---|---|---|
 | `waiting-jobs` at 0.01 | 7, 6 | 11.1, 11.1 | Chance. 0.7.0 takes from 4 s to never. One stray instance is a tenth of this cut |
 | `limits/standing` at 0.01 | 10, 10 | 10.0, 10.0 | Chance. 0.7.0 takes 4 to 14 s |
-| `busy-site` at 0.02 | 14, 3 | 31.2, 28.6 | Real, and it came with prices |
+| `busy-site` at 0.02 | 14, 3 | 31.2, 28.6 | Real. It came with prices, and [is mended](#room-for-bursts-that-never-came) |
 | `busy-site` at 0.15, on four seeds | 4, 4 | 207.5, 204.9 | Both are steered to the same aim, and reach it in 5 to 10 s |
 
-So a site of 35 large instances with agents cuts two or three instances less deeply than with keepers. After the changes above, three seeds of eight were firm, so they did not mend it.
-Its contexts are over a quarter of its work on most seeds, so it gives up its lanes in a cut. I did not trace it further. The command is two to five times its offer.
+So a site of 35 large instances with agents cut two or three instances less deeply than with keepers. The command is two to five times its offer.
+
+## Room for bursts that never came
+
+**No offer was false.** A command for the whole offer was firm on 47 seeds of 47, and the mean offer was 11 kW, where 0.7.0's was under 8. Only the deepest cut had been lost.
+
+I had blamed prices in the cut. But a trace showed that the pool mostly kept its lanes, and that its gates declined about 0.03 proposals a request, where 0.5 is aimed for. The planner was at its fewest instances, and those were too many.
+The fewest have room for two standard deviations of a second's prompts. Keepers had taken long contexts out of that count, and prices put them back. One of 62,000 tokens every few seconds then made most of the variance, though none is ever read on a packed lane.
+That was five instances of 19. It grows only with the square root of a site's size, so it was 10 of 315 at half of a unit.
+
+The planner now follows the other prompts' variance too, and gives the fewest instances room for those alone (`lanedVariance`).
+
+| `busy-site` at 0.02 | Firm, of those 16 seeds | Mean cut, kW | The whole offer: kW, and its mean cut | Runs of that with a needless wait |
+|---|---|---|---|---|
+| 0.7.0 | 14 | 31.2 | | |
+| Before | 6 | 29.7 | 10.7, 22.5 | 0 of 47 |
+| No room for contexts' bursts, anywhere | 13 | 32.7, on 32 seeds | 10.9, 26.8 | About half of 26 |
+| **That, but a shallower cut still counts on such room** | SEE | SEE | 10.9, 23.5 | 1 of 48 |
+
+The third row's cuts ran too deep. The margin for long prompts that come together is less by the room that open instances have, so it had grown by what the fewest had lost.
+That is right for the deepest cut, and it keeps the offer where it was. A shallower cut has such room. The count of instances that must stay switched on, or that an autoscaler is asked for, has it too.
+
+| Larger sites, before and after | Offer, kW | Firm | Declines a request |
+|---|---|---|---|
+| `faults/slow-search` at 0.5, the whole offer, on the first seed | 783, 794 | Both, in 9.3 and 9.4 s | 0.2, 0.3, and 0.6, 1.2 as the faults begin |
+| A unit, for 90% of its offer | 1,605, 1,619 | Both, in 7.5 and 7.6 s | 0.51, 0.48 |
+
+The first of those rows is of the third design. So are one more seed at 0.5 and four at 0.15, which were all firm.
+
+**Still in the way:** at this size a pool's share of contexts wanders about a quarter, so it can give up its lanes in the middle of a cut. Its gates then decline 3 to 8 proposals a request, and its offer jumps by several kW. The noise also still counts a context as read within one second, which is part of why a cut of 11 kW is held at 23.

@@ -18,10 +18,8 @@
 - The test of `agents/rack-lost` allows any number of unavoidable gaps, if each is within 0.5 s of its context's reading. In 0.7.0 it allowed none.
 - `faults/slow-search` has one seed in the tests.
 - `faults/slow-search` allows a late request if it was sent within a round trip before a stall began, and lost no more than the stall. The scorer still calls it late, though its gate may have admitted it.
-- X10800 showed on 5 of 16 seeds at `4e52305d` and on 6 at `8d786446`. Its test had one seed, which passed by chance. It is not traced.
 - `TestACutRidesThroughLostLinksAndLostControllers` skips a missed cut if its host has stalled for 120 ms in the minute before.
 - Golden runs pin what happens, and judge none of it.
-- A site of 35 large instances with agents [cuts two or three instances less deeply](contexts-beside-lanes.md#three-golden-commands-that-had-slowed) than 0.7.0 did. At 260 instances there is no such gap.
 - A site that packs more loosely than forecast [learns that only in a cut](learning-the-floor.md), so its first offer is too high. That was about 10% on noisy separate machines, where the loop has not run. On quieter ones the offer was virtual time's.
 - A host that stalls with little warning [still has an answer run twice](a-stalling-gate.md#what-is-left): 2 of 4.5 million did on quiet hosts.
 - Since prices came in, the pin of `fleet-with-faults` has had needless waits at `east-1`, and mostly a few refusals at `west-1`. It had neither in 0.7.0.

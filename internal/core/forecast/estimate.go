@@ -211,6 +211,8 @@ type Flow struct {
 	TiedTokens float64
 	// PrefillVariance is its share of the variance of one second's prefill tokens, and RequestsVariance of one second's requests.
 	PrefillVariance, RequestsVariance float64
+	// ContextsVariance is the part of PrefillVariance that comes from long contexts which are likely to return.
+	ContextsVariance float64
 	// Running is the distribution of the answers that it has, and Coming of those to come. They differ once a kind has changed its tier.
 	Running, Coming *lengths.Survival
 	// LengthenedShare of its running answers are of a kind that has just turned longer, and are taken to outlast the deadline.

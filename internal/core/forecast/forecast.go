@@ -247,7 +247,7 @@ func (f *Forecaster) Fewest(edited Allocation, h Horizon) Allocation {
 
 func (p *Pool) fewest(dr *drain, moves Moves) int {
 	tokenS := p.PaceWithin(p.SteadyLoad(moves), p.PackedS())
-	needed := p.needsWithBursts(p.Coming(moves, dr.horizonS/tokenS), moves, tokenS)
+	needed := p.needsWithBursts(p.Coming(moves, dr.horizonS/tokenS), p.lanedVariance(moves), tokenS)
 	// Gates keep memory for as long as answers will run, so that much is needed from the start.
 	kept := Room{KVTokens: p.SteadyLoad(moves).Needs(&p.Typical, tokenS).KVTokens}
 	rehomed := p.rehomed(moves, 0).PrefillS(&p.Typical)

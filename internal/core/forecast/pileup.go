@@ -34,7 +34,11 @@ func (f *Forecaster) PileUpKW(a Allocation) (kw float64) {
 		}
 		usual := p.LongContexts + p.LongPromptShare(a.Moves)*p.LongPrompts
 		extra := max(poissonMost(p.longPromptsAtMost(usual), HoldDeviations)-usual, 0)
-		woken := numeric.Clamp(extra-p.burstRoomS(p.Present(a.Moves), a.Moves), 0, float64(max(len(p.Instances)-a.Busy[id], 0)))
+		variance := p.prefillVariance(a.Moves)
+		if a.Deepest { // only the deepest cut has no open instance with room for a long context
+			variance = p.lanedVariance(a.Moves)
+		}
+		woken := numeric.Clamp(extra-p.burstRoomS(p.Present(a.Moves), variance), 0, float64(max(len(p.Instances)-a.Busy[id], 0)))
 		kw = max(kw, (woken*p.WakeW()+extra*p.BusyGain*p.promptW(1))/1000, p.herdW(a)/1000)
 	}
 	return kw

@@ -15,6 +15,17 @@ func (p *Pool) readApart() float64 {
 	return p.LongContexts
 }
 
+// lanedVariance is the part of prefillVariance that the fewest instances need room for. They are packed, so no such context comes to them.
+func (p *Pool) lanedVariance(moves Moves) float64 {
+	variance := p.prefillVariance(moves)
+	if p.HasContexts && !p.Priced {
+		for _, f := range p.Flows {
+			variance -= p.Share(f, moves) * f.ContextsVariance
+		}
+	}
+	return max(variance, 0)
+}
+
 // straysW is the power of those instances at a horizon, when draining of the closed ones have yet to empty.
 // A pool that gives up its lanes has few, which tiedWakesW counts.
 func (p *Pool) straysW(a Allocation, draining, horizonS float64) float64 {

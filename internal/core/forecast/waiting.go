@@ -32,7 +32,7 @@ func (f *Flow) Start(arrivingShare, backlogShare float64) {
 	f.Arriving.StallTokens = d.StallShare * f.Arriving.PrefillTokens
 	f.PromptTokens = arrivingShare*d.Arriving.PromptTokens + backlogShare*d.Backlog.PromptTokens
 	f.ExtraSequences, f.HomeTokens, f.TiedTokens, f.MissedTokens = max(d.Choices-1, 0)*f.Arriving.Requests, 0, 0, 0
-	f.RequestsVariance, f.PrefillVariance = f.Arriving.Requests, 2*f.Arriving.Positions
+	f.RequestsVariance, f.PrefillVariance, f.ContextsVariance = f.Arriving.Requests, 2*f.Arriving.Positions, 0
 	f.Arriving = f.Steady()
 }
 

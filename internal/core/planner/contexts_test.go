@@ -104,3 +104,35 @@ func TestAHerdOfAgentsIsRememberedButNotAtAnySize(t *testing.T) {
 		assert.InDelta(t, want, large.Herd, 10, "%v times", times)
 	}
 }
+
+func TestTheBurstsOfLongContextsAreKeptApartFromOtherPrompts(t *testing.T) {
+	leader, large := plannerOfAgents()
+	for second := range 120 {
+		large.traffic.learnStart(&report.Started{PromptTokens: 1000 + 2000*uint32(second%2)}, report.Context{}, 1, &large.Pool, plan.Open)
+		if second%10 == 0 {
+			large.traffic.learnStart(&report.Started{PromptTokens: 60_000, Kept: true}, report.Context{}, 1, &large.Pool, plan.Quick)
+		}
+		large.traffic.advance(1, leader.quickTokens)
+	}
+	restOf := func(memory Memory) (variance, share float64) {
+		successor, pool := plannerOfAgents()
+		successor.Restore(0, memory)
+		f := pool.Flows[0]
+		return f.PrefillVariance - f.ContextsVariance, 1 - f.ContextsVariance/f.PrefillVariance
+	}
+	memory := leader.Memory()
+	variance, share := restOf(memory)
+	assert.InDelta(t, 1.3e6, variance, 0.3e6)
+	assert.Less(t, share, 0.01)
+
+	memory.Traffic.Bursts[0].Rest = unevenness{}
+	_, share = restOf(memory)
+	assert.InDelta(t, 1, share, 0, "a leader that did not keep them apart leaves room for all")
+}
+
+func TestANewLeaderTakesTheSpeedsOfIdleInstancesFromTheirGates(t *testing.T) {
+	m := &machine{instances: []*instance{{}, {}}}
+	m.store([]report.Instance{{Slowdown: 1.04}, {Slowdown: 1}})
+	assert.InDelta(t, 1.04, m.instances[0].Slowdown, 1e-6)
+	assert.Zero(t, m.instances[1].Slowdown, "its gate has measured nothing")
+}

@@ -181,7 +181,9 @@ func (p *Planner) restoreTraffic(memory *Memory) bool {
 	learned.Bursts = make([]bursts, len(p.classes))
 	for id := range p.classes {
 		if was := memory.Classes.ID(p.classes[id].Name); was != fleet.NoClass {
-			learned.Bursts[id] = memory.Traffic.Bursts[was]
+			b := memory.Traffic.Bursts[was]
+			b.Rest = cmp.Or(b.Rest, b.Prefill)
+			learned.Bursts[id] = b
 		}
 	}
 	var kinds []estimate.Kind

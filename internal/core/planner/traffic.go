@@ -50,7 +50,11 @@ type traffic struct {
 }
 
 // bursts follows how unevenly a class's requests come, and their prompt tokens.
-type bursts struct{ Requests, Prefill unevenness }
+type bursts struct {
+	Requests, Prefill unevenness
+	// Rest is Prefill without the long contexts that are likely to return. Release 0.7.0 did not send it.
+	Rest unevenness
+}
 
 // unevenness follows a count second by second.
 type unevenness struct {
@@ -210,8 +214,12 @@ func (t *traffic) learnStart(started *report.Started, context report.Context, se
 	if f.ID.Waits() { // plans set its rate, so a change of that is no burst
 		return
 	}
-	t.Bursts[started.Flow.Class()].Requests.Count++
-	t.Bursts[started.Flow.Class()].Prefill.Count += load.PrefillTokens
+	b := &t.Bursts[started.Flow.Class()]
+	b.Requests.Count++
+	b.Prefill.Count += load.PrefillTokens
+	if !started.Kept {
+		b.Rest.Count += load.PrefillTokens
+	}
 }
 
 // advance fades the rates. Once a second it also renews the lengths and the kinds, and reports that it has.
@@ -255,6 +263,7 @@ func (t *traffic) renewRateMemory() {
 		risen = risen || moreRequests || morePrefill
 		b.Requests.follow(t.sinceS, min(t.AgeS, burstsS))
 		b.Prefill.follow(t.sinceS, min(t.AgeS, burstsS))
+		b.Rest.follow(t.sinceS, min(t.AgeS, burstsS))
 	}
 	// A few long prompts weigh as much as many short ones, so they need longer to average out.
 	equalPerS := numeric.Ratio(all.PrefillTokens*all.PrefillTokens, 2*all.Positions*t.SpanS)
@@ -319,7 +328,9 @@ func (t *traffic) describe(e *forecast.Estimate) {
 		class := f.ID.Class()
 		described := f.describe(t.SpanS, t.MadeSpanS)
 		described.FirstPool = e.Classes[class][0]
-		described.PrefillVariance = t.Bursts[class].Prefill.Variance * numeric.Ratio(f.Arrived.Positions, arrived[class].Positions)
+		share := numeric.Ratio(f.Arrived.Positions, arrived[class].Positions)
+		described.PrefillVariance = share * t.Bursts[class].Prefill.Variance
+		described.ContextsVariance = share * max(t.Bursts[class].Prefill.Variance-t.Bursts[class].Rest.Variance, 0)
 		described.RequestsVariance = t.Bursts[class].Requests.Variance * numeric.Ratio(f.Arrived.Requests, arrived[class].Requests)
 		e.Flows = append(e.Flows, make([]*forecast.Flow, max(int(f.ID)+1-len(e.Flows), 0))...)
 		e.Flows[f.ID] = described

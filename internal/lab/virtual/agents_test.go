@@ -99,6 +99,22 @@ func TestASiteOfAgentsWithNoTierCutsWithoutLosingItsHits(t *testing.T) {
 	assert.Greater(t, report.Cache.During.LongHitShare, report.Cache.Before.LongHitShare-0.05)
 }
 
+// The command is beyond reach, so each seed gives its deepest cut. Their mean is 31 kW in release 0.7.0, and one seed is out by about 2.
+func TestASmallSiteWithAgentsBesideChatCutsDeeply(t *testing.T) {
+	t.Parallel()
+	const seeds = 8
+	whole, err := scenario.Load("../golden/testdata/scenarios/busy-site.yaml")
+	require.NoError(t, err)
+	meanKW := 0.0
+	for seed := range uint64(seeds) {
+		s, err := whole.Scaled(0.02)
+		require.NoError(t, err)
+		s.Seed = seed + 1
+		meanKW += playAgents(t, s).Commands[0].MeanKW / seeds
+	}
+	assert.Greater(t, meanKW, 30.5)
+}
+
 // A load over slow links keeps an otherwise idle engine from its first step for 2 s, which is well within the turn's target.
 func TestALoadFromATierIsNotTakenForASlowEngine(t *testing.T) {
 	t.Parallel()
