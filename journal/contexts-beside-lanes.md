@@ -86,7 +86,7 @@ The planner now follows the other prompts' variance too, and gives the fewest in
 | 0.7.0 | 14 | 31.2 | | |
 | Before | 6 | 29.7 | 10.7, 22.5 | 0 of 47 |
 | No room for contexts' bursts, anywhere | 13 | 32.7, on 32 seeds | 10.9, 26.8 | About half of 26 |
-| **That, but a shallower cut still counts on such room** | SEE | SEE | 10.9, 23.5 | 1 of 48 |
+| **That, but a shallower cut still counts on such room** | 13 | 33.2 | 10.9, 23.5 | 1 of 48 |
 
 The third row's cuts ran too deep. The margin for long prompts that come together is less by the room that open instances have, so it had grown by what the fewest had lost.
 That is right for the deepest cut, and it keeps the offer where it was. A shallower cut has such room. The count of instances that must stay switched on, or that an autoscaler is asked for, has it too.
