@@ -58,6 +58,9 @@ func (e *Estimator) followRests(before leeway) leeway {
 // unsettledKW is the fall that the meter has shown of machines that have yet to settle.
 func (e *Estimator) unsettledKW() float64 { return numeric.Clamp(-e.SilentKW, 0, e.draw.RestingW/1000) }
 
+// ReturningKW is how much of that fall may be gone already, if machines that would draw idleKW have been ordered on.
+func (e *Estimator) ReturningKW(idleKW float64) float64 { return min(idleKW, e.unsettledKW()) }
+
 // RestedKW is how much less than idle the machines that rest draw, before cooling.
 func (e *Estimator) RestedKW() float64 {
 	// The floor has any of their fall that did not come, and in time its cooling too. So this errs low.

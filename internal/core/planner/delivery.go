@@ -63,6 +63,7 @@ func (p *Planner) describeDelivery(nowS float64, status *Status) {
 	var holding []string
 	binding, next := p.binding(nowS), map[string]settling{}
 	starting, wakingKW := p.starting(nowS)
+	wakingKW += p.returningKW()
 	status.DeliveredKWByCommand = map[string]float64{}
 	for _, order := range p.order.All() {
 		d := p.judge(nowS, order, wakingKW)

@@ -128,6 +128,23 @@ func (i *instance) awayDraw() metering.Draw {
 	return draw
 }
 
+// returningKW is the fall that the meter last showed of machines which have since been ordered on. They may boot at any moment,
+// and both the meter and the hook tell of that seconds later, so it is no proven cut.
+func (e *estimator) returningKW() float64 {
+	if !e.marked {
+		return 0
+	}
+	idleW := 0.0
+	for _, m := range e.machines {
+		if m.rest.state == rest.Waking && m.rest.away {
+			for _, i := range m.instances {
+				idleW += i.awayDraw().RestingW
+			}
+		}
+	}
+	return e.power.ReturningKW(idleW / 1000)
+}
+
 // observeAway accounts for such an instance.
 func (p *pool) observeAway(i *instance) {
 	i.takeOut()
