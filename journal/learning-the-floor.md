@@ -48,5 +48,4 @@ In a cut of the whole first offer it learns less: the offer was 436 kW, for 424 
 
 ## A rack
 
-A cut is still not steady through the loss of a rack. That unit fell from 1,448 kW to 1,295 for a second, where steady allows 1,370.
-[The contexts must be read again at once](finding-room.md#the-loss-of-a-rack), running answers may not be paused, and all work that could wait was held. To be steady, the site would need a tenth of its cut in hand, as work that is running and can be stopped within a second. Nothing was changed.
+A busy unit's cut is not steady through the loss of a rack. That unit fell from 1,448 kW to 1,295 for a second, where steady allows 1,370. [A later entry](a-rack-and-the-steady-band.md) has why.

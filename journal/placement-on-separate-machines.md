@@ -221,7 +221,7 @@ The second gave each of those routers a machine, and had the mends above:
 
 ## What to ask next
 
-1. Whether a cut can stay steady through a rack. Aiming deeper would not do: it already peaks at 105%.
+1. Whether a cut can stay steady through a rack. [Not on this traffic.](a-rack-and-the-steady-band.md)
 2. The unit at 15,700 requests a second again, on quiet hosts and with the mends for stalls, and the three sites with the final code.
 3. Whether a router's pings and dials should be paced, since [six on one host flooded it](a-campus-on-separate-machines.md#what-else-the-first-run-showed).
 4. Why 6 and 15 requests were late with no stall seen. Those that the scorer lists were small ones, by at most 0.15 s.
