@@ -1,5 +1,7 @@
 package admit
 
+import "github.com/ebbgate/ebbgate/internal/core/xk"
+
 import (
 	"math"
 
@@ -45,7 +47,13 @@ const (
 )
 
 // fit tests the instance with the candidate added.
-func (a *Account) fit(nowS float64, candidate *Ticket, lastResort bool) fleet.Refusal {
+func (a *Account) fit(nowS float64, candidate *Ticket, lastResort bool) (r fleet.Refusal) {
+	if xWHY > 0 && nowS > xWHY && a.profile.KVTokens == 450000 {
+		defer func() {
+			k := [3]int{min(int(candidate.promptTokens)/30000, 3), int(r), min(a.kvTokens/90000, 4)}
+			xk.Counts[k]++
+		}()
+	}
 	if !a.up {
 		return fleet.RefusedDown
 	}
@@ -176,3 +184,5 @@ func (a *Account) promptLoadIn(aheadS float64) float64 {
 	spareShare := 1 - slowdown*a.observer.stepS/target.PerTokenS()
 	return max(backlogS/target.FirstS, prefillShare/max(spareShare, 0.01))
 }
+
+var xWHY = xk.F("WHY", 0)

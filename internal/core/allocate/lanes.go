@@ -1,5 +1,7 @@
 package allocate
 
+import "github.com/ebbgate/ebbgate/internal/core/xk"
+
 import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/forecast"
@@ -103,6 +105,9 @@ func allowedPaces(p *forecast.Pool, allowances fleet.Allowances) forecast.Paces 
 // followPaces turns the four latency loops.
 func (l *Lanes) followPaces(p *forecast.Pool, allowed forecast.Paces, elapsedS float64) {
 	l.CalmS += elapsedS
+	if p.Gathers && xFALL > 1 {
+		elapsedS *= xFALL
+	}
 	if l.CalmS < numeric.Clamp(p.AnswerS(), forecast.DeadlineS, mostCalmS) {
 		return
 	}
@@ -142,3 +147,5 @@ func (l *Lanes) followPower(lackingShare, elapsedS float64) {
 		l.Lean = numeric.Clamp(l.Lean+lackingShare*elapsedS/leanS, leastLean, mostLean)
 	}
 }
+
+var xFALL = xk.F("FALL", 1)

@@ -1,5 +1,7 @@
 package allocate
 
+import "github.com/ebbgate/ebbgate/internal/core/xk"
+
 import (
 	"github.com/ebbgate/ebbgate/internal/core/forecast"
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
@@ -48,6 +50,12 @@ func (a *Allocator) prices(p *forecast.Pool, s *shape, whole, laned bool) *plan.
 	}
 	if laned && p.Gathers {
 		prices.GatheredStepS = float32(gatheredStepShare * s.paceS[plan.Open])
+		if xGSTEP > 0 {
+			allowed := allowedPaces(p, a.Allowances)
+			prices.GatheredStepS = float32(xGSTEP * min(allowed.LongS, allowed.TailS/mostTailSpread))
+		}
 	}
 	return prices
 }
+
+var xGSTEP = xk.F("GSTEP", 0.85)

@@ -241,7 +241,7 @@ func (p chaosPlacer) Brace(_ float64, pool fleet.Pool)              { p.line("  
 func (p chaosPlacer) LostShare(float64, fleet.Pool) float64         { return float64(p.plans%3) / 8 }
 func (p chaosPlacer) Packs(float64, fleet.Pool) bool                { return p.plans/32%2 == 0 }
 
-func (p chaosPlacer) Follows(_ *fleet.Class, promptTokens int, returning bool) (asks, tells bool) {
+func (p chaosPlacer) Follows(_ float64, _ *fleet.Class, promptTokens int, returning bool) (asks, tells bool) {
 	p.line("    follows", promptTokens, returning)
 	return p.chance("asks"), !p.seldom("tells nothing")
 }

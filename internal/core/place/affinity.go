@@ -34,7 +34,7 @@ type affinity struct {
 }
 
 // Follows counts a new request. It reports whether to ask a directory for its home, and whether to tell one where it goes.
-func (p *Placer) Follows(class *fleet.Class, promptTokens int, returning bool) (asks, tells bool) {
+func (p *Placer) Follows(nowS float64, class *fleet.Class, promptTokens int, returning bool) (asks, tells bool) {
 	first := p.poolNamed(class.Pools[0]).readers()
 	if !first.caches {
 		return false, false
@@ -45,6 +45,9 @@ func (p *Placer) Follows(class *fleet.Class, promptTokens int, returning bool) (
 	a.returningTokens *= keep
 	if returning {
 		a.returningTokens += float64(promptTokens)
+	}
+	if returning && first.long(promptTokens) {
+		a.links.addTurn(nowS, p.held.Plan)
 	}
 	asks = returning || first.long(promptTokens)
 	return asks, asks || a.returningTokens > returningShare*a.recentTokens

@@ -94,7 +94,7 @@ func TestATurnWaitsForAFullHomeWhileItHasTheTime(t *testing.T) {
 func TestLoneRequestsUseTheDirectoryOnlyIfLongOrAmongConversations(t *testing.T) {
 	placer, _ := cachingSite(plan.Open)
 	follows := func(tokens int, returning bool) [2]bool {
-		asks, tells := placer.Follows(large, tokens, returning)
+		asks, tells := placer.Follows(nowS, large, tokens, returning)
 		return [2]bool{asks, tells}
 	}
 	assert.Equal(t, [2]bool{false, false}, follows(500, false))

@@ -1,5 +1,7 @@
 package place
 
+import "github.com/ebbgate/ebbgate/internal/core/xk"
+
 import (
 	"hash/crc32"
 
@@ -11,7 +13,7 @@ import (
 
 // queueTokens is the most that is taken to be ahead of a load on its two links: about three of the longest contexts.
 // Between two machines that are both full, up to worstQueueTokens may pass it.
-const queueTokens, worstQueueTokens = 320_000, 500_000
+const worstQueueTokens = 500_000
 
 // Each full instance on the same machine costs such a load neighbourShare of the energy of reading its context.
 const neighbourShare = 0.6
@@ -64,7 +66,11 @@ func (s *Search) crossesLinks(to *instance, far plan.Fetch) bool {
 	if s.request.Recovery != nil && s.pool.long(tokens) {
 		return 2*far.LoadS(tokens) < to.spec.Profile.PrefillS(float64(tokens))
 	}
-	return far.LoadS(tokens)+max(far.LoadS(queueTokens), s.placer.affinity.links.queueS(s.placer.held.Plan)) < s.request.Class.FirstTokenS(tokens)
+	links := &s.placer.affinity.links
+	if xSAY > 0 && s.beganS >= 300 && s.beganS < 303 && s.quotes.pool == nil {
+		println("SAY", s.request.PromptTokens, int(s.beganS*1000), "burst ms", int(1000*links.burstS(s.beganS)), "turn ms", int(1000*links.turnS), "use", int(100*s.placer.held.Plan.LinkUse))
+	}
+	return far.LoadS(tokens)+max(far.LoadS(queueTokens), links.queueS(s.beganS, s.placer.held.Plan))+links.burstS(s.beganS) < s.request.Class.FirstTokenS(tokens)-xWAITED*s.request.WaitedS
 }
 
 // sharedLinkJ keeps a context with little time to spare off the machines whose other instances are full. A load needs two machines' links
@@ -81,26 +87,6 @@ func (s *Search) sharedLinkJ(nowS float64, i *instance, prices *plan.Prices) (jo
 		}
 	}
 	return joules
-}
-
-// links remembers the wait for a link under one plan.
-type links struct {
-	plan  *plan.Plan
-	waitS float64
-}
-
-// queueS goes by the pool with the slowest tokens, since all pools' loads share the links.
-func (l *links) queueS(current *plan.Plan) float64 {
-	if current == l.plan || current == nil {
-		return l.waitS
-	}
-	*l = links{plan: current}
-	for _, pool := range current.Pools {
-		if pool.Prices != nil {
-			l.waitS = max(l.waitS, float64(pool.Prices.Far.TokenS)*queueTokens)
-		}
-	}
-	return l.waitS
 }
 
 // probesTier reports whether the request is one of the few that still try a slow tier, or nobody would see it mend.
@@ -121,3 +107,13 @@ func (s *Search) newSalt(i *instance) uint64 {
 	}
 	return mix(salt)
 }
+
+var xQUEUE = xk.F("QUEUE", 220000)
+
+var xBURST = xk.F("BURST", 12)
+
+var xFREE = xk.F("FREE", 0)
+
+var xSAY = xk.F("SAY", 0)
+
+var xWAITED = xk.F("WAITED", 1)

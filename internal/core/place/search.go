@@ -19,6 +19,8 @@ type Request struct {
 	Traits       estimate.Traits
 	// SpareS is how long it could search, and still be on time on an empty instance. RoundTripS is the time that a gate's reply takes.
 	SpareS, RoundTripS float64
+	// WaitedS of the time to its first token has gone.
+	WaitedS float64
 	// Conversation is a hash that is the same for every turn of a chat, or 0.
 	Conversation uint64
 	// Turns has a hash of the messages up to each of the user's, of which Conversation is the first. It may be nil or empty.

@@ -94,6 +94,8 @@ type Plan struct {
 	SharedTier bool `cbor:",omitempty"`
 	// SlowTier is set while most loads are overdue. Routers then send only a few over links, and gates give up a load before it makes its request late.
 	SlowTier bool `cbor:",omitempty"`
+	// LinkUse is the share of its time in which a machine's link to a shared tier usually carries a load.
+	LinkUse float32 `cbor:",omitempty"`
 	// Rests is the revision of the ledger's rests. RestsEndS is the plan's age at which Resting machines wake by themselves.
 	Rests     uint64  `cbor:",omitempty"`
 	RestsEndS float32 `cbor:",omitempty"`

@@ -140,6 +140,7 @@ func (e *estimator) observePower(nowS, elapsedS float64, commanded bool) {
 	e.countSharedOnce(nowS)
 	e.findIslands(nowS)
 	e.followDrains(nowS, elapsedS)
+	e.tierWatch.age(elapsedS)
 	total := metering.Draw{Guessed: e.guessing(nowS)}
 	for _, p := range e.pools {
 		p.unchecked = commanded && e.power.Blind() && !total.Guessed

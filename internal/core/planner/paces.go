@@ -1,5 +1,7 @@
 package planner
 
+import "github.com/ebbgate/ebbgate/internal/core/xk"
+
 import (
 	"math"
 	"math/rand/v2"
@@ -77,7 +79,11 @@ func (c *paces) stalledS(p *pool, steps, firstTokenS float64) (stalledS float64)
 	atS := c.random.ExpFloat64()/perS - min(firstTokenS, budgetS)
 	for met := 0; atS < share*steps*stepS+stalledS && met < 2*mostMet; met++ {
 		stepsLeft := steps - math.Ceil(max(atS-stalledS, 0)/stepS)
-		stalledS += min(float64(c.promptsS[c.random.IntN(len(c.promptsS))]), max(stepsLeft, 0)*budgetS)
+		promptS := float64(c.promptsS[c.random.IntN(len(c.promptsS))])
+		slackS := xFIRST*p.FirstS + (steps-stepsLeft)*(p.PerTokenS-stepS) - stalledS
+		if xSLACK == 0 || !p.Gathers || promptS < slackS {
+			stalledS += min(promptS, max(stepsLeft, 0)*budgetS)
+		}
 		atS += c.random.ExpFloat64() / perS
 	}
 	return min(stalledS/share, steps*budgetS)
@@ -110,3 +116,7 @@ func (c *paceCounts) quantiles(p *forecast.Pool) forecast.Paces {
 	c.Long.Fade(numeric.Fade(renewS, pacesS))
 	return paces
 }
+
+var xSLACK = xk.F("SLACK", 1)
+
+var xFIRST = xk.F("FIRST", 1)

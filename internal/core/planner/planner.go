@@ -140,7 +140,7 @@ func (p *Planner) Step(nowS float64, order *plan.Order) Decision {
 	p.scheduleCaps(nowS, choice.Pools)
 	next.CapsEndS = p.capsEndS(nowS)
 	p.planPeers(nowS, &choice.Routing, next)
-	next.SlowTier = p.tierWatch.slow
+	next.SlowTier, next.LinkUse = p.tierWatch.slow, float32(p.linkUse())
 	for id, pool := range p.pools {
 		pool.workerGroup(choice.Moves, p.allocator.Saves(id)).open(cappedSides)
 		pool.long.movedShare = 1 - pool.LongPromptShare(choice.Moves)

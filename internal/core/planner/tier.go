@@ -24,6 +24,8 @@ const (
 	// A tier is slow from when over slowShare of about the last watchedLoads are overdue, until under mendedShare are.
 	// That takes ten in a row. The record of times would take ten times as many, and the first of them would be late by then.
 	watchedLoads, slowShare, mendedShare = 8, 0.7, 0.3
+	// Links are jammed, and not slow, while they have brought jammedFactor times as much a second over recentLoadsS as over usualLoadsS.
+	jammedFactor, recentLoadsS, usualLoadsS = 1.1, 3.0, 60.0
 	// Few prompts can wait for a tier that takes over usefulShare of the time to read them, so nothing might ever correct such a record.
 	// It falls back to that share, with a time constant of retryS.
 	usefulShare, retryS = 0.5, 120.0
@@ -40,21 +42,58 @@ type tierRecord struct {
 type tierWatch struct {
 	overdueShare float64
 	shared, slow bool
+	// recent and usual count the tokens that loads have brought.
+	recent, usual deliveries
 }
+
+// deliveries is a fading sum of tokens, and of the time in which they came.
+type deliveries struct{ tokens, spanS float64 }
+
+func (d *deliveries) age(elapsedS, memoryS float64) {
+	keep := numeric.Fade(elapsedS, memoryS)
+	d.tokens, d.spanS = keep*d.tokens, keep*d.spanS+elapsedS
+}
+
+func (d *deliveries) perS() float64 { return numeric.Ratio(d.tokens, d.spanS) }
+
+func (w *tierWatch) age(elapsedS float64) {
+	w.recent.age(elapsedS, recentLoadsS)
+	w.usual.age(elapsedS, usualLoadsS)
+}
+
+// jammed reports whether the tier gives more than it usually does. Loads that are overdue then wait only for each other, as when many
+// agents' tool calls return together. That queue soon ends, and to give them up would run their prompts twice.
+func (w *tierWatch) jammed() bool { return w.recent.perS() > jammedFactor*w.usual.perS() }
 
 // learn goes by the loads over links, if there are any. The others can be quick though the links are not.
 func (w *tierWatch) learn(state *report.Instance, shared bool) {
 	w.shared = w.shared || shared
 	for _, fetched := range state.Fetched {
+		if fetched.Counted || fetched.Near == w.shared {
+			continue
+		}
+		w.recent.tokens += float64(fetched.WantedTokens)
+		w.usual.tokens += float64(fetched.WantedTokens)
 		switch {
-		case fetched.Counted, fetched.Near == w.shared, fetched.Overdue && fetched.WantedTokens > 0:
-		case fetched.Overdue:
-			w.overdueShare += (1 - w.overdueShare) / watchedLoads
-		default:
+		case !fetched.Overdue:
 			w.overdueShare -= w.overdueShare / watchedLoads
+		case fetched.WantedTokens == 0 && !w.jammed():
+			w.overdueShare += (1 - w.overdueShare) / watchedLoads
 		}
 	}
 	w.slow = w.overdueShare > slowShare || w.slow && w.overdueShare > mendedShare
+}
+
+// linkUse is plan.Plan's LinkUse. A load takes two links, for as long as it takes beyond one from a machine's own memory.
+func (e *estimator) linkUse() float64 {
+	if !e.tierWatch.shared {
+		return 0
+	}
+	var tokenS float32
+	for _, p := range e.pools {
+		tokenS = max(tokenS, p.Far.TokenS-p.Near.TokenS)
+	}
+	return min(numeric.Ratio(2*float64(tokenS)*e.tierWatch.usual.perS(), float64(len(e.machines))), 1)
 }
 
 // fetchRecord has fading sums of report.Fetched.

@@ -38,7 +38,7 @@ func (s *Search) Locate() bool {
 		return false
 	}
 	d.chosen = true
-	asks, tells := j.Site.Placer.Follows(j.Class, j.PromptTokens, j.Returning)
+	asks, tells := j.Site.Placer.Follows(j.NowS, j.Class, j.PromptTokens, j.Returning)
 	if !tells {
 		return false
 	}

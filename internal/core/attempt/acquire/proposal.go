@@ -17,7 +17,7 @@ func (s *Search) describe() (place.Request, admit.Proposal) {
 		Class: j.Class, Adapter: j.Adapter, PromptTokens: s.placedPromptTokens(), Traits: j.Traits, Turns: j.Turns,
 		Conversation: j.Conversation, Returning: j.Returning, NeverDowngrade: j.NeverDowngrade, Opening: j.Chain.Opening(), Found: j.Cached,
 		Suspect: s.wants.SilentGate, Patient: s.patient(), WaitsForHome: s.mayPause(s.homeWaitS()) || s.needsItsCache(),
-		Queues: s.wants.MayQueue, Guest: j.IsGuest(), SpareS: s.spareS(), RoundTripS: j.Site.Reach.RoundTripS(),
+		Queues: s.wants.MayQueue, Guest: j.IsGuest(), WaitedS: j.TokenlessS(), SpareS: s.spareS(), RoundTripS: j.Site.Reach.RoundTripS(),
 	}
 	proposal := admit.Proposal{
 		Class: j.Class.Name, PromptTokens: s.leastPromptTokens(), CountedTokens: j.Progress.PromptTokens, Choices: j.Choices,

@@ -24,7 +24,7 @@ type Placer interface {
 	Brace(nowS float64, pool fleet.Pool)
 	LostShare(nowS float64, pool fleet.Pool) float64
 	Packs(nowS float64, pool fleet.Pool) bool
-	Follows(class *fleet.Class, promptTokens int, returning bool) (asks, tells bool)
+	Follows(nowS float64, class *fleet.Class, promptTokens int, returning bool) (asks, tells bool)
 	Foresee(place.Request) place.Foresight
 	Begin(nowS float64, request place.Request) Search
 }
