@@ -34,7 +34,6 @@
 ## Left by the work on 0.8.0, with no test
 
 - Rests have run on the whole fleet on only two seeds at a fifth of the size, and never at full size. In a fleet, up to a quarter of the machines that rest are [woken again within minutes](mending-rest.md#a-cut-that-was-too-deep).
-- On the built-in `agents` at 0.3, the 99th percentile of a token's time is 1.6 times the rival's over the first ten minutes, and 1.7 over the first seven. The allowance is 1.5, and it is kept at 0.1. Since [turns gather](gathering-agents.md), answers of a few tokens seem to be left to the packed lanes, whose loop takes five minutes to find its pace. Giving short requests the first call on vacancies would probably mend it.
 - An engine that has just started still takes a request as a last resort before its seams are proved. Such a run is not mended, so vLLM's parsers can spoil its tool call. That showed on a starved host, before readiness waited for the proof.
 - On a site of 10 kW, the trial prompts of a gate that restarts once made the meter's true reading of 12.5 kW look like a spike. Health was then `degraded` for minutes. [A lone such reading](whose-answers-held-a-cut.md#a-check-by-an-outside-reader) no longer does that, but this case was not run again, and two in a row still do.
 - In a fleet with no `--revision`, a site of 0.7.0 sends nothing to an upgraded peer. The changelog gives the order that avoids it.

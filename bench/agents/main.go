@@ -20,7 +20,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/ebbgate/ebbgate/internal/core/xk"
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/rival"
@@ -193,13 +192,6 @@ func (w *witness) Request(r record.Request) {
 	}
 	if target := record.LarkspurTargets()[r.Class]; *verbose && r.MayWaitS == 0 && r.PaceS > target.FirstTokenS(r.PromptTokens) {
 		fmt.Printf("\nLATE id %d sent %.2f prompt %d first %.2f pace %.2f", r.ID, r.SentS, r.PromptTokens, r.FirstS, r.PaceS)
-		if w.ledger != nil {
-			for _, run := range w.ledger.runs {
-				if run.promptTokens == r.PromptTokens && run.startS >= r.SentS {
-					fmt.Printf(" router %d %+v %+v", r.Router, run, r.Search)
-				}
-			}
-		}
 	}
 	if *verbose && r.Outcome == record.Refused {
 		fmt.Printf("\nREFUSED sent %.2f prompt %d after %.2f turn %v", r.SentS, r.PromptTokens, r.EndS-r.SentS, r.Turn)
@@ -245,13 +237,8 @@ func (w *witness) Status(s record.Status) {
 		fmt.Printf("%.1f %s true %.0f status %.0f offer %.0f delivered %.0f deliverable %.0f busy %d\n",
 			s.AtS, s.State, w.power.TrueKW, s.PowerKW, s.AvailableKW, s.DeliveredKW, s.DeliverableKW, len(w.running))
 	}
-	if os.Getenv("MORE") != "" && int(s.AtS)%60 == 59 && int(s.AtS) > w.tracedS && s.AtS < *callS {
-		w.tracedS = int(s.AtS)
-		fmt.Printf("T %.0f offer %.0f %s %s\n", s.AtS, s.AvailableKW/.3, xk.More, xk.Last)
-	}
 	if phase(s.AtS) == 0 {
 		w.offerKW.add(s.AvailableKW)
-		curve = xk.Last
 	}
 }
 
@@ -259,7 +246,7 @@ func (w *witness) describeWhere(scale float64) string {
 	if w.ledger == nil {
 		return ""
 	}
-	return w.ledger.describe(scale) + w.ledger.tail() + why() + "\n" + curve
+	return w.ledger.describe(scale)
 }
 
 func (w *witness) describe(r *score.Report, scale float64) string {

@@ -1,7 +1,5 @@
 package admit
 
-import "github.com/ebbgate/ebbgate/internal/core/xk"
-
 import (
 	"math"
 
@@ -47,13 +45,7 @@ const (
 )
 
 // fit tests the instance with the candidate added.
-func (a *Account) fit(nowS float64, candidate *Ticket, lastResort bool) (r fleet.Refusal) {
-	if xWHY > 0 && nowS > xWHY && a.profile.KVTokens == 450000 {
-		defer func() {
-			k := [3]int{min(int(candidate.promptTokens)/30000, 3), int(r), min(a.kvTokens/90000, 4)}
-			xk.Counts[k]++
-		}()
-	}
+func (a *Account) fit(nowS float64, candidate *Ticket, lastResort bool) fleet.Refusal {
 	if !a.up {
 		return fleet.RefusedDown
 	}
@@ -184,5 +176,3 @@ func (a *Account) promptLoadIn(aheadS float64) float64 {
 	spareShare := 1 - slowdown*a.observer.stepS/target.PerTokenS()
 	return max(backlogS/target.FirstS, prefillShare/max(spareShare, 0.01))
 }
-
-var xWHY = xk.F("WHY", 0)

@@ -1,7 +1,5 @@
 package allocate
 
-import "github.com/ebbgate/ebbgate/internal/core/xk"
-
 import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/forecast"
@@ -105,9 +103,6 @@ func allowedPaces(p *forecast.Pool, allowances fleet.Allowances) forecast.Paces 
 // followPaces turns the four latency loops.
 func (l *Lanes) followPaces(p *forecast.Pool, allowed forecast.Paces, elapsedS float64) {
 	l.CalmS += elapsedS
-	if p.Gathers && xFALL > 1 {
-		elapsedS *= xFALL
-	}
 	if l.CalmS < numeric.Clamp(p.AnswerS(), forecast.DeadlineS, mostCalmS) {
 		return
 	}
@@ -147,5 +142,3 @@ func (l *Lanes) followPower(lackingShare, elapsedS float64) {
 		l.Lean = numeric.Clamp(l.Lean+lackingShare*elapsedS/leanS, leastLean, mostLean)
 	}
 }
-
-var xFALL = xk.F("FALL", 1)

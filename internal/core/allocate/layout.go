@@ -2,13 +2,11 @@ package allocate
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/forecast"
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
-	"github.com/ebbgate/ebbgate/internal/core/xk"
 )
 
 const (
@@ -67,9 +65,6 @@ func (a *Allocator) layOut(p *forecast.Pool, commanded bool, roles []plan.Role) 
 		l.CalmS, l.Fill = 0, 1
 	}
 	result.Prices = a.prices(p, s, priced, result.Lanes != nil)
-	if xDebug > 0 && p.ID == 0 && int(a.f.NowS*4)%120 == 0 {
-		fmt.Printf("t %.0f busy %d awake %d counts %.0f pace %.4f open %.2f heavy %.2f bend %.2f fill %.2f solo %.3f fast %.3f heavyFrom %.3f paces %.4f spread %.4f\n", a.f.NowS, busy, s.awake, s.counts, s.paceS, l.OpenTrim, l.HeavyTrim, l.Bend, l.Fill, s.terms.SoloBelow, s.terms.FastWorthS, min(s.terms.HeavyFromS, 99), p.Paces, p.SpreadPaces)
-	}
 	l.Unaided = result.Lanes != nil && s.cohorts.filling == 0
 	result.Unaided = l.Unaided
 	l.Free = result.Steered() && uncut >= 1 && !l.Eased && !commanded
@@ -292,5 +287,3 @@ func (l *layout) startCohorts(count int) {
 func (l *layout) dropPlaced() {
 	l.rest = slices.DeleteFunc(l.rest, func(i *forecast.Instance) bool { return l.roles[i.Slot] != plan.Closed })
 }
-
-var xDebug = xk.F("DEBUG", 0)

@@ -1,7 +1,5 @@
 package allocate
 
-import "github.com/ebbgate/ebbgate/internal/core/xk"
-
 import (
 	"github.com/ebbgate/ebbgate/internal/core/forecast"
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
@@ -17,8 +15,9 @@ const (
 	pricedUncut, lanedUncut = 0.5, 0.9
 	// Of the instances beyond the fewest, vacantShare stand empty at any moment, until a report and a plan have shown them to routers.
 	vacantShare = 0.1
-	// Gathered contexts keep the Open lane's pace. Steps get gatheredStepShare of it, and stalls for prompts the rest.
-	gatheredStepShare = 0.8
+	// Gathered contexts keep the pace that long answers are allowed. Steps get gatheredStepShare of it, and stalls for prompts the rest.
+	// The lanes' trims do not apply, since the slowest answers are short ones in those lanes.
+	gatheredStepShare = 0.85
 	// FillWorth would change by 1 in fillWorthS if every open instance stood empty.
 	fillWorthS, mostFillWorth = 0.25, 2
 )
@@ -49,13 +48,8 @@ func (a *Allocator) prices(p *forecast.Pool, s *shape, whole, laned bool) *plan.
 		prices.FillWorth = float32(a.Lanes[p.ID].FillWorth)
 	}
 	if laned && p.Gathers {
-		prices.GatheredStepS = float32(gatheredStepShare * s.paceS[plan.Open])
-		if xGSTEP > 0 {
-			allowed := allowedPaces(p, a.Allowances)
-			prices.GatheredStepS = float32(xGSTEP * min(allowed.LongS, allowed.TailS/mostTailSpread))
-		}
+		allowed := allowedPaces(p, a.Allowances)
+		prices.GatheredStepS = float32(gatheredStepShare * min(allowed.LongS, allowed.TailS/mostTailSpread))
 	}
 	return prices
 }
-
-var xGSTEP = xk.F("GSTEP", 0.85)

@@ -1,7 +1,5 @@
 package allocate
 
-import "github.com/ebbgate/ebbgate/internal/core/xk"
-
 import (
 	"math"
 
@@ -63,10 +61,6 @@ func (a *Allocator) setTerms(p *forecast.Pool, s *shape) {
 	if grouped(p) {
 		s.terms.StallFromS, heavyS = longPromptS(p), openS
 	}
-	if p.Gathers && xOPEN > 0 {
-		s.paceS[plan.Open], s.paceS[plan.Heavy] = xOPEN*allowed.MedianS, xOPEN*allowed.MedianS
-		heavyS = openS
-	}
 	if a.OneRanking {
 		s.terms.CohortS, s.terms.StallFromS, heavyS = 0, math.MaxFloat32, openS
 	}
@@ -104,5 +98,3 @@ const leastTailSpread, mostTailSpread = 1.17, 1.35
 func tailSpread(p *forecast.Pool) float64 {
 	return numeric.Clamp(max(numeric.Ratio(p.SpreadPaces.TailS, p.SpreadPaces.MedianS), p.Burstiness()), leastTailSpread, mostTailSpread)
 }
-
-var xOPEN = xk.F("OPEN", 0)

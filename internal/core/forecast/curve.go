@@ -1,9 +1,6 @@
 package forecast
 
-import "github.com/ebbgate/ebbgate/internal/core/xk"
-
 import (
-	"fmt"
 	"math"
 
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
@@ -32,7 +29,7 @@ type Curve struct {
 	// RackLossKW is what losing a rack would add for a few seconds.
 	RackLossKW float64
 	// pileUpKW is what the most long prompts that come together would add.
-	pileUpKW, herdKW float64
+	pileUpKW float64
 	// clumpKW is what the largest clump of requests would wake.
 	clumpKW float64
 	// spareKW is what a promise keeps for an instance that is awake beyond the fewest.
@@ -57,9 +54,6 @@ func (f *Forecaster) Deepest(edited Allocation) *Curve {
 		if h == HorizonAt(HeldFromS) {
 			c.RackLossKW, c.clumpKW, c.spareKW = f.RackLossKW(fewest), f.clumpKW(fewest), f.spareKW(fewest)
 			c.pileUpKW = f.PileUpKW(fewest)
-			p := f.Pools[0]
-			c.herdKW = p.herdW(fewest) / 1000 * numeric.Ratio(p.Herd, p.Herd+math.Sqrt(p.LongContexts))
-			xk.More = fmt.Sprintf("herd %.0f long %.0f fewest %.0f never10 %.0f never30 %.0f stuck10 %.0f reading %.0f bias %.0f", p.Herd/.3, p.LongContexts/.3, float64(fewest.Busy[0])/.3, f.neverFilled(p, fewest, 5)/.3, f.neverFilled(p, fewest, h)/.3, f.drains[0][5].of(f.drains[0][5].count).busy/.3, p.Present(nil).PrefillS(&p.Profile)/.3, f.Errors.BiasW[0]/300)
 		}
 		c.Power[h], c.Noise[h] = f.Power(fewest, h), noiseKW*noiseKW
 		meansKW[h] = c.Power[h].Mean
@@ -114,19 +108,9 @@ func (c *Curve) FirmKW(baselineKW, deadlineS, surgeKW float64) float64 {
 	c = c.withSpare()
 	// A clump at any time in the drain still shows at the deadline.
 	highestKW := max(c.At(deadlineS).Above(MomentDeviations), c.At(deadlineS).Mean+c.clumpKW)
-	if xHERD > 0 && c.herdKW > 0 {
-		highestKW = max(highestKW, c.At(deadlineS).Mean+math.Hypot(MomentDeviations*c.Power[HorizonAt(deadlineS)].Deviation(), c.herdKW))
-	}
 	for h := HorizonAt(DeadlineS) + 1; h <= HorizonAt(HeldForS); h++ {
 		marginKW := math.Hypot(MomentDeviations*c.Power[h].Deviation(), max(HoldDeviations*math.Sqrt(c.Noise[h]), c.pileUpKW))
 		highestKW = max(highestKW, c.Power[h].Mean+marginKW)
-	}
-	if xCURVE > 0 && deadlineS == 10 && surgeKW == 0 && baselineKW > 1000 {
-		text := fmt.Sprintf("CURVE pile %.0f clump %.0f credit %.3f unconf %.0f held %.0f high %.0f", c.pileUpKW/.3, c.clumpKW/.3, c.credit, c.unconfirmedKW/.3, (baselineKW-c.meanHeld().Above(MomentDeviations))/.3, (baselineKW-highestKW)/.27)
-		for h := HorizonAt(DeadlineS); h <= HorizonAt(HeldForS); h++ {
-			text += fmt.Sprintf(" | %.0f ±%.0f ±%.0f", (baselineKW-c.Power[h].Mean)/.3, c.Power[h].Deviation()/.3, math.Sqrt(c.Noise[h])/.3)
-		}
-		xk.Last = text
 	}
 	return c.confirmed(min((baselineKW-highestKW-surgeKW)/DeadlineShare, baselineKW-c.meanHeld().Above(MomentDeviations)))
 }
@@ -163,7 +147,3 @@ func (c *Curve) confirmed(cutKW float64) float64 { return max(c.credit*cutKW-c.u
 func (f *Forecaster) BaselineErrorKW(uncut Allocation) float64 {
 	return MomentDeviations * math.Sqrt(2*lastingNoise) * f.NoiseKW(uncut)
 }
-
-var xCURVE = xk.F("CURVE", 1)
-
-var xHERD = xk.F("HERD", 0)

@@ -1,7 +1,5 @@
 package place
 
-import "github.com/ebbgate/ebbgate/internal/core/xk"
-
 import (
 	"hash/crc32"
 
@@ -10,10 +8,6 @@ import (
 
 // An engine loads whatever a shared tier has of a prompt, however long the links make that take. A prompt that cannot wait so long
 // gets a new cache salt when it goes to another machine. It is then new text to the tier, and the engine reads it.
-
-// queueTokens is the most that is taken to be ahead of a load on its two links: about three of the longest contexts.
-// Between two machines that are both full, up to worstQueueTokens may pass it.
-const worstQueueTokens = 500_000
 
 // Each full instance on the same machine costs such a load neighbourShare of the energy of reading its context.
 const neighbourShare = 0.6
@@ -66,11 +60,8 @@ func (s *Search) crossesLinks(to *instance, far plan.Fetch) bool {
 	if s.request.Recovery != nil && s.pool.long(tokens) {
 		return 2*far.LoadS(tokens) < to.spec.Profile.PrefillS(float64(tokens))
 	}
-	links := &s.placer.affinity.links
-	if xSAY > 0 && s.beganS >= 300 && s.beganS < 303 && s.quotes.pool == nil {
-		println("SAY", s.request.PromptTokens, int(s.beganS*1000), "burst ms", int(1000*links.burstS(s.beganS)), "turn ms", int(1000*links.turnS), "use", int(100*s.placer.held.Plan.LinkUse))
-	}
-	return far.LoadS(tokens)+max(far.LoadS(queueTokens), links.queueS(s.beganS, s.placer.held.Plan))+links.burstS(s.beganS) < s.request.Class.FirstTokenS(tokens)-xWAITED*s.request.WaitedS
+	waitS := s.placer.affinity.links.waitS(s.beganS, s.placer.held.Plan, far)
+	return s.request.WaitedS+waitS+far.LoadS(tokens) < s.request.Class.FirstTokenS(tokens)
 }
 
 // sharedLinkJ keeps a context with little time to spare off the machines whose other instances are full. A load needs two machines' links
@@ -107,13 +98,3 @@ func (s *Search) newSalt(i *instance) uint64 {
 	}
 	return mix(salt)
 }
-
-var xQUEUE = xk.F("QUEUE", 220000)
-
-var xBURST = xk.F("BURST", 12)
-
-var xFREE = xk.F("FREE", 0)
-
-var xSAY = xk.F("SAY", 0)
-
-var xWAITED = xk.F("WAITED", 1)

@@ -46,6 +46,32 @@ func TestOnlyAPromptThatCanWaitForALinkKeepsItsSaltOnAnotherMachine(t *testing.T
 	assert.Equal(t, plan.Passage{Fetch: farFetch, Salt: earlierSalt}, passage(placer, readTurn(3000), "gate-4"))
 }
 
+func TestATurnThatHasWaitedHasLessTimeForALink(t *testing.T) {
+	request := readTurn(30_000)
+	assert.False(t, passage(sharingSite(farFetch), request, "gate-4").Resalted)
+	request.WaitedS = 2
+	assert.True(t, passage(sharingSite(farFetch), request, "gate-4").Resalted)
+}
+
+func TestInABurstOfTurnsOnlyTheLongestWaitForALink(t *testing.T) {
+	crosses := func(tokens, together int, agoS, linkUse float64) bool {
+		placer := sharingSite(farFetch)
+		placer.held.Plan.LinkUse = float32(linkUse)
+		for beforeS := 100.0; beforeS > 0; beforeS-- {
+			placer.Follows(nowS-agoS-beforeS, large, 60_000, true)
+		}
+		for range together {
+			placer.Follows(nowS-agoS, large, 60_000, true)
+		}
+		return !passage(placer, readTurn(tokens), "gate-4").Resalted
+	}
+	assert.True(t, crosses(40_000, 1, 0, 0.2))
+	assert.False(t, crosses(40_000, 4, 0, 0.2))
+	assert.True(t, crosses(100_000, 4, 0, 0.2))
+	assert.True(t, crosses(40_000, 4, 2, 0.2), "the queue has ended")
+	assert.True(t, crosses(40_000, 4, 0, 0.01), "these links have room for far more")
+}
+
 func TestASlowTierIsNotUsed(t *testing.T) {
 	placer := sharingSite(plan.Fetch{Share: 1, TokenS: 150e-6})
 	request := readTurn(60_000)

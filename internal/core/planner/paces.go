@@ -1,7 +1,5 @@
 package planner
 
-import "github.com/ebbgate/ebbgate/internal/core/xk"
-
 import (
 	"math"
 	"math/rand/v2"
@@ -79,9 +77,9 @@ func (c *paces) stalledS(p *pool, steps, firstTokenS float64) (stalledS float64)
 	atS := c.random.ExpFloat64()/perS - min(firstTokenS, budgetS)
 	for met := 0; atS < share*steps*stepS+stalledS && met < 2*mostMet; met++ {
 		stepsLeft := steps - math.Ceil(max(atS-stalledS, 0)/stepS)
+		// No gate admits a prompt that would make the answer late. That sets the tail where a tier leaves only a few, very long ones to read.
 		promptS := float64(c.promptsS[c.random.IntN(len(c.promptsS))])
-		slackS := xFIRST*p.FirstS + (steps-stepsLeft)*(p.PerTokenS-stepS) - stalledS
-		if xSLACK == 0 || !p.Gathers || promptS < slackS {
+		if slackS := p.FirstS + (steps-stepsLeft)*(p.PerTokenS-stepS) - stalledS; promptS < slackS || !p.Gathers {
 			stalledS += min(promptS, max(stepsLeft, 0)*budgetS)
 		}
 		atS += c.random.ExpFloat64() / perS
@@ -116,7 +114,3 @@ func (c *paceCounts) quantiles(p *forecast.Pool) forecast.Paces {
 	c.Long.Fade(numeric.Fade(renewS, pacesS))
 	return paces
 }
-
-var xSLACK = xk.F("SLACK", 1)
-
-var xFIRST = xk.F("FIRST", 1)

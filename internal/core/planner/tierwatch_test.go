@@ -25,6 +25,27 @@ func TestATierIsSlowOnceMostLoadsAreOverdue(t *testing.T) {
 	assert.False(t, hear(7, onTime))
 }
 
+func TestAJamOnTheLinksIsNotTakenForASlowTier(t *testing.T) {
+	slowAfter := func(endedEachS int) bool {
+		var watch tierWatch
+		second := func(entries ...[]report.Fetched) {
+			watch.learn(&report.Instance{Fetched: slices.Concat(entries...)}, true)
+			watch.age(1)
+		}
+		ended := []report.Fetched{{WantedTokens: 60_000}}
+		for range 100 {
+			second(slices.Repeat(ended, 10))
+		}
+		for range 3 {
+			second(slices.Repeat(ended, endedEachS))
+		}
+		second(slices.Repeat([]report.Fetched{{Overdue: true}}, 50))
+		return watch.slow
+	}
+	assert.True(t, slowAfter(1))
+	assert.False(t, slowAfter(30))
+}
+
 func TestARecordThatKeepsEveryoneFromTheTierIsNotKeptForGood(t *testing.T) {
 	profile := profiles.Larkspur(fleet.Large)
 	tokenS := func(measuredS, laterS float64) float32 {

@@ -71,6 +71,8 @@ type rig struct {
 	slots                int
 	// One that refuses says that it is full to each canary.
 	refuses bool
+	// showsCanaries is set if its gauges count the canaries that wait for a slot.
+	showsCanaries bool
 	// A mute engine answers no check.
 	mute bool
 	// otherRank is set if the metrics are those of a rank that has only the canaries.
@@ -220,6 +222,9 @@ func (r *rig) currentGauges() (gauges health.Gauges) {
 	}
 	if r.otherRank {
 		return health.Gauges{Counted: true, HasKV: true, Generated: r.answered}
+	}
+	if r.showsCanaries {
+		gauges.Waiting = r.canaries - r.answered
 	}
 	heldTokens := 0
 	for _, j := range r.jobs {

@@ -18,7 +18,8 @@ func (in *Instance) watchesLoads() bool {
 }
 
 // givesUpLoad reports whether a run must leave to be read elsewhere. One whose load has failed is being read already, and stays.
-// So the engine must have passed it over, or show all such runs as waiting.
+// So the engine must have passed it over, or show all such runs as waiting. A load can fail after it was passed over, so gauges that are
+// current must show some run waiting now. A canary that waits behind the reading is no such run.
 func (in *Instance) givesUpLoad(now Now, r *Run) bool {
 	if !in.slowTier || r.state != Prefilling || !in.account.OutOfTimeToLoad(now.S, r.Ticket) {
 		return false
@@ -29,5 +30,9 @@ func (in *Instance) givesUpLoad(now Now, r *Run) bool {
 			unread += int(other.sequences)
 		}
 	}
-	return in.queue.served[maxOvertakers-1] > r.committedS || in.engine.OwnWaiting() >= unread
+	passed, waiting := in.queue.served[maxOvertakers-1] > r.committedS, in.queue.waitingRuns
+	if in.engine.ShowsPrompts() && (waiting <= 0 || now.AwakeS > in.queue.scrapedS+enqueueS) {
+		return false
+	}
+	return passed || waiting >= unread
 }

@@ -62,7 +62,9 @@ type hashedPlacer struct {
 }
 
 // Follows implements virtual.Placer. It needs no directory.
-func (*hashedPlacer) Follows(float64, *fleet.Class, int, bool) (asks, tells bool) { return false, false }
+func (*hashedPlacer) Follows(float64, *fleet.Class, int, bool) (asks, tells bool) {
+	return false, false
+}
 
 // BeginFor implements virtual.ArrivalPlacer.
 func (p *hashedPlacer) BeginFor(_ float64, request place.Request, arrival traffic.Arrival) virtual.Search {

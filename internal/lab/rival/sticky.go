@@ -23,7 +23,9 @@ type stickyPlacer struct {
 }
 
 // Follows implements virtual.Placer. It needs no directory.
-func (*stickyPlacer) Follows(float64, *fleet.Class, int, bool) (asks, tells bool) { return false, false }
+func (*stickyPlacer) Follows(float64, *fleet.Class, int, bool) (asks, tells bool) {
+	return false, false
+}
 
 // BeginFor implements virtual.ArrivalPlacer.
 func (p *stickyPlacer) BeginFor(nowS float64, request place.Request, arrival traffic.Arrival) virtual.Search {

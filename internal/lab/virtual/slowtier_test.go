@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/score"
@@ -43,7 +42,7 @@ func TestATierThatSlowsInACutMakesFewLateAndIsUsedAgain(t *testing.T) {
 	assert.Greater(t, loaded.tokens[320], loaded.tokens[260])
 }
 
-// The links jam, the planner takes that for a slow tier, and gates give up the loads that would be late.
+// Their loads would jam the links. If the planner took that for a slow tier, gates would give up the loads and start them again.
 func TestToolCallsThatReturnTogetherRunNoPromptTwice(t *testing.T) {
 	t.Parallel()
 	s := load(t, "agents", 0.05)
@@ -52,12 +51,11 @@ func TestToolCallsThatReturnTogetherRunNoPromptTwice(t *testing.T) {
 		{AtS: 200, Curtail: &scenario.Command{CutKW: 40, ForS: 130}},
 		{AtS: 240, Agents: &scenario.AgentsEvent{HangShare: 0.5, ForS: 60}},
 	}
-	report := playAgents(t, s)
-	knownbug.Expect(t, "AG2", func(t knownbug.T) { assert.Zero(t, countOf(score.Moved, report.Violations)) })
-	knownbug.Sometimes(t, "AG2", knownbug.Rate{Missed: 6, Of: 12}, func(seed uint64) bool {
-		s.Seed = seed
-		late := countOf(score.Late, playAgents(t, s).Violations)
-		assert.LessOrEqual(t, late, 8.0)
-		return late > 0
-	})
+	for seed := range uint64(3) {
+		s.Seed = seed + 1
+		report := playAgents(t, s)
+		assert.Zero(t, countOf(score.Moved, report.Violations), "seed %d", s.Seed)
+		assert.Zero(t, report.Requests.Late, "seed %d", s.Seed)
+		assert.Zero(t, report.Requests.Refused, "seed %d", s.Seed)
+	}
 }
