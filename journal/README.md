@@ -64,6 +64,10 @@ To learn the design, read [job-and-target](job-and-target.md), [open-set](open-s
 - [checking-turns](checking-turns.md): an independent check of kept text, new salts, the decoder and HTTP/2, with peers of 0.7.0 and faults.
 - [ceilings-by-name](ceilings-by-name.md): why a second ceiling leaves the first in force.
 - [plain-http](plain-http.md): why listening without TLS needs a flag.
+- [a-flood-of-pings](a-flood-of-pings.md): how a router's pings kept its own path full after a stall.
+- [a-new-leader-and-idle-speeds](a-new-leader-and-idle-speeds.md): why power rebounded as a backlog was worked off through a change of leader.
+- [a-rack-and-the-steady-band](a-rack-and-the-steady-band.md): why a busy unit's cut is firm, but not steady, through the loss of a rack.
+- [promises-of-0.8](promises-of-0.8.md): what the new features promise, as listed for their independent check.
 
 ## The fixes of 0.7.0
 
