@@ -1,5 +1,5 @@
 // Command agents plays one call at a site of coding agents in virtual time, and prints its figures on one line, in kW for a whole unit.
-// The scenario may be a site's or a fleet's, whose first site is called. The call replaces its first event, and the others stay.
+// The scenario may be a site's or a fleet's, whose first site is called. The call replaces its commands, and its other events stay.
 //
 //	go run ./bench/agents -steps offer SCENARIO.yaml
 //
@@ -17,6 +17,7 @@ import (
 	"math"
 	"os"
 	"runtime/pprof"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -84,6 +85,8 @@ func commands(scale float64) (events []scenario.Event) {
 	return events
 }
 
+func isCommand(e scenario.Event) bool { return e.Curtail != nil }
+
 func options(w *witness) virtual.Options {
 	chosen, err := rival.Named(*policy)
 	check(err)
@@ -101,7 +104,7 @@ func playSite(path string) {
 	check(err)
 	w := newWitness()
 	scale := float64(s.Fleet.Large) / unitInstances
-	faults := s.Events[min(len(s.Events), 1):]
+	faults := slices.DeleteFunc(s.Events, isCommand)
 	s.Seed, s.DurationS, s.Events = *seed, *callS+*holdS+1, append(commands(scale), faults...)
 	report, err := virtual.Run(context.Background(), s, options(w))
 	check(err)
@@ -114,7 +117,8 @@ func playFleet(path string) {
 	sites, err := m.Scenarios()
 	check(err)
 	w, called := newWitness(), m.Sites[0].Name
-	scale, faults := float64(sites[0].Fleet.Large)/unitInstances, m.Events[min(len(m.Events), 1):]
+	scale := float64(sites[0].Fleet.Large) / unitInstances
+	faults := slices.DeleteFunc(m.Events, func(e scenario.FleetEvent) bool { return isCommand(e.Event) })
 	m.Seed, m.DurationS, m.Events = *seed, *callS+*holdS+1, nil
 	for _, event := range commands(scale) {
 		m.Events = append(m.Events, scenario.FleetEvent{Site: called, Event: event})
