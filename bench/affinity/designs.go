@@ -107,7 +107,7 @@ func (p *placer) role(nowS float64, c place.Candidate) plan.Role {
 }
 
 // Follows keeps the shipped directory out of it.
-func (*placer) Follows(*fleet.Class, int, bool) (asks, tells bool) { return false, false }
+func (*placer) Follows(float64, *fleet.Class, int, bool) (asks, tells bool) { return false, false }
 
 // Begin drops the design during a cut.
 func (p *placer) Begin(nowS float64, r place.Request) virtual.Search {
