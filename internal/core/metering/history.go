@@ -165,9 +165,9 @@ func (e *Estimator) meteredSilentKW() float64 {
 	return max(before.Leeway.LessKW+min(e.SilentKW, 0), 0)
 }
 
-// absentKW is what absent machines are taken to add to power.
+// absentKW is what absent machines are taken to add to power. That includes the idle power of those whose rests no meter has shown.
 func (e *Estimator) absentKW() float64 {
-	return e.SettledGain() * max(e.draw.AbsentW/1000+min(e.SilentKW, 0), 0)
+	return e.SettledGain() * max((e.draw.AbsentW+e.draw.RestingW)/1000+min(e.SilentKW, 0), 0)
 }
 
 // window is the history that a baseline up to toS is the mean of, from fromS.

@@ -4,6 +4,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/core/model"
 )
 
 // rest orders off machines that draw 800 kW when idle. A minute later they save trueKW, and the hook says that they are off.
@@ -64,4 +67,39 @@ func TestMachinesThatWakeAreNoStepInOtherLoad(t *testing.T) {
 	assert.Empty(t, s.warnings())
 	assert.Zero(t, s.RestedKW())
 	assert.InDelta(t, s.trueCutKW(), s.proven().ProvenKW, 30)
+}
+
+// restUnseen rests machines while the meter is out, and then gives a command, whose baseline is the model's.
+func (s *site) restUnseen() {
+	s.meter = missing
+	s.rest(760)
+	s.run(600)
+	makeup := s.Makeup(s.nowS, 30)
+	s.command()
+	s.cut.Modelled, s.cut.Makeup = true, makeup
+	s.Bases = nil
+	s.run(60)
+}
+
+func TestRestsThatNoMeterShowedBeforeACutAreNoPartOfIt(t *testing.T) {
+	s := newSite(nil)
+	s.restUnseen()
+	assert.InDelta(t, s.trueCutKW(), s.proven().ProvenKW, 0.15*cutKW, "while the meter is out")
+	s.meter = healthy
+	for range 120 {
+		s.run(1)
+		require.Less(t, s.proven().ProvenKW, s.trueCutKW()+0.05*cutKW)
+	}
+	assert.InDelta(t, s.trueCutKW(), s.proven().ProvenKW, 0.1*cutKW)
+	assert.InDelta(t, s.trueCutKW(), s.proven().OwnKW, 0.1*cutKW)
+	assert.InDelta(t, s.baselineKW-s.trueBaselineKW, s.Verdict().BaselineOverKW["cut"], 0.1*cutKW, "the report takes them off the baseline")
+}
+
+func TestALeaderWithNoMemoryCountsNoRestThatWasUnseenBeforeItsCut(t *testing.T) {
+	s := newSite(nil)
+	s.restUnseen()
+	s.Estimator, s.meter = New(model.DefaultSite()), healthy
+	s.run(120)
+	assert.Less(t, s.proven().ProvenKW, s.trueCutKW())
+	assert.Greater(t, s.proven().ProvenKW, 0.7*s.trueCutKW(), "it errs low, since it must guess how far cooling has followed")
 }
