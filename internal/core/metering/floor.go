@@ -132,10 +132,13 @@ func (e *Estimator) believe(r *reading, spanS float64) {
 		covered[at].SilentKW, covered[at].DriftKW = silentKW, e.Floor.DriftKW+missKW-silentKW
 		covered[at].Metered, covered[at].HungKW = true, 0
 	}
-	if e.Meter.periodS() > 0 { // a slow meter's reading also replaces what was guessed of silent and hung engines since its last
+	// A slow meter's reading also replaces what was guessed of silent and hung engines since its last. So does any, of resting machines.
+	if e.Meter.periodS() > 0 || e.draw.RestingW > 0 && r.spanS > meterLostS {
 		guessed := e.history.since(r.AtS - r.spanS).before(r.AtS + 0.5)
 		for at := range guessed {
-			guessed[at].SilentKW, guessed[at].HungKW = min(guessed[at].SilentKW, guessed[at].Leeway.clamp(silentKW)), 0
+			s := &guessed[at]
+			fallKW := max(s.SilentKW-s.Leeway.clamp(silentKW), 0)
+			s.SilentKW, s.HungKW, s.AbsentKW = s.SilentKW-fallKW, 0, max(s.AbsentKW-e.SettledGain()*fallKW, 0)
 		}
 	}
 	e.Checked, e.Meter.Believed, e.Meter.Jump = r.then.Work, new(e.Meter.Last), jump{}

@@ -29,7 +29,8 @@ type second struct {
 	Metered bool
 	// Guessed is Draw's.
 	Guessed bool
-	// HungKW is the part that is only assumed of hung engines. A baseline leaves it out, or their return would pass for a cut.
+	// HungKW is the part that is only assumed of hung engines and, with a slow meter, of resting machines.
+	// A baseline leaves it out, or their return would pass for a cut.
 	HungKW float64
 	// AbsentKW is the same for absent machines. A baseline keeps it, since they may stay away: see basis.
 	AbsentKW float64
@@ -138,6 +139,9 @@ func (e *Estimator) record(past []Sample) {
 	now.FleetKW, now.UnidentifiedKW = e.fleetFloorKW(), e.unidentifiedKW()
 	if e.draw.HungW > 0 && (e.Blind() || e.Meter.periodS() > 0) {
 		now.HungKW = e.SettledGain() * max(e.draw.HungW/1000+min(e.SilentKW, 0)-e.meteredSilentKW(), 0)
+	}
+	if e.Meter.periodS() > 0 { // machines that have gone off since its last reading are guesswork too
+		now.HungKW += e.unseenRestKW()
 	}
 	if e.Blind() && !now.Guessed { // a baseline leaves out a second that is all guesswork
 		now.AbsentKW = e.absentKW()

@@ -23,7 +23,7 @@ func (e *Estimator) Makeup(toS, windowS float64) plan.Makeup {
 	b := e.basisOver(toS, windowS)
 	floorKW := e.Floor.LevelKW + b.DriftKW
 	if !measured { // the model takes resting machines to be idle until a meter shows their fall, which must then pass for no cut
-		floorKW += e.SettledGain() * (e.draw.RestingW/1000 - e.unsettledKW())
+		floorKW += e.unseenRestKW()
 	}
 	return plan.Makeup{
 		FloorKW: floorKW, WorkKW: kw - floorKW, UnidentifiedKW: b.Unidentified.FromKW, Metered: e.Meter.Believed != nil, Fleet: e.countedSize(),

@@ -58,7 +58,12 @@ func (e *Estimator) followRests(before leeway) leeway {
 // unsettledKW is the fall that the meter has shown of machines that have yet to settle.
 func (e *Estimator) unsettledKW() float64 { return numeric.Clamp(-e.SilentKW, 0, e.draw.RestingW/1000) }
 
-// ReturningKW is how much of that fall may be gone already, if machines that would draw idleKW have been ordered on.
+// unseenRestKW is the most that the estimate is too high by, for machines that have been ordered off and whose fall no reading has shown.
+func (e *Estimator) unseenRestKW() float64 {
+	return e.SettledGain() * (e.draw.RestingW/1000 - e.unsettledKW())
+}
+
+// ReturningKW is how much of the unsettled fall may be gone already, if machines that would draw idleKW have been ordered on.
 func (e *Estimator) ReturningKW(idleKW float64) float64 { return min(idleKW, e.unsettledKW()) }
 
 // RestedKW is how much less than idle the machines that rest draw, before cooling.

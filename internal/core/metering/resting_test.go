@@ -103,3 +103,32 @@ func TestALeaderWithNoMemoryCountsNoRestThatWasUnseenBeforeItsCut(t *testing.T) 
 	assert.Less(t, s.proven().ProvenKW, s.trueCutKW())
 	assert.Greater(t, s.proven().ProvenKW, 0.7*s.trueCutKW(), "it errs low, since it must guess how far cooling has followed")
 }
+
+// assertNoOldRestCounts gives a command whose baseline is the meter's.
+func (s *site) assertNoOldRestCounts(t *testing.T) {
+	t.Helper()
+	_, measured := s.BaselineKW(s.nowS, 30)
+	require.True(t, measured)
+	s.command()
+	assert.InDelta(t, s.trueBaselineKW-100, s.baselineKW, 150, "it may err low")
+	s.run(300)
+	assert.Less(t, s.overclaimKW, 0.1*cutKW)
+}
+
+func TestARestSinceASlowMetersLastReadingIsNoPartOfTheNextCut(t *testing.T) {
+	s := newSite(func(s *site) { s.meter = slow(120, 0) })
+	s.run(400)
+	s.rest(760)
+	s.run(40)
+	s.assertNoOldRestCounts(t)
+}
+
+func TestARestThatAReturningMeterShowsIsNoPartOfTheNextCut(t *testing.T) {
+	s := newSite(nil)
+	s.meter = missing
+	s.rest(760)
+	s.run(20)
+	s.meter = healthy
+	s.run(17)
+	s.assertNoOldRestCounts(t)
+}
