@@ -95,7 +95,10 @@ func Divide(request command.Request, sites []Site, earlier []command.Part) []com
 func OutOfReach(request command.Request, sites []Site) string {
 	var baselineKW, deepestKW float64
 	known := false
-	for _, part := range figures(sites) {
+	for at, part := range figures(sites) {
+		if part.Basis != command.FromOthers && sites[at].Summary.ReachKW > part.DeepestKW {
+			part.DeepestKW = min(sites[at].Summary.ReachKW, part.BaselineKW)
+		}
 		baselineKW, deepestKW, known = baselineKW+part.BaselineKW, deepestKW+part.DeepestKW, known || part.Basis != command.FromOthers
 	}
 	switch cutKW := request.CutFromKW(baselineKW); {

@@ -5,12 +5,15 @@ import (
 	"math"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/core/area"
 	"github.com/ebbgate/ebbgate/internal/core/command"
+	"github.com/ebbgate/ebbgate/internal/core/planner"
+	"github.com/ebbgate/ebbgate/internal/core/rest"
 )
 
 func site(name string, baselineKW, offerKW float64) area.Site {
@@ -104,4 +107,14 @@ func TestOnlyWhatASiteConfirmsIsDelivered(t *testing.T) {
 	call.Outcome = command.Scheduled
 	assert.Zero(t, area.Judge(call, "a", sites, nil).ShortfallKW)
 	assert.Error(t, (&area.Summary{PowerKW: math.NaN()}).Validate())
+}
+
+func TestACallIsWithinReachIfMachinesMayRestForIt(t *testing.T) {
+	for mode, inReach := range map[rest.Mode]bool{rest.Never: false, rest.InCuts: true} {
+		status := planner.Status{AvailableKW: 200, AvailableWithNoticeKW: 300, Rest: &rest.Status{Mode: mode}}
+		status.BaselineKW, status.AvailableByTime = 1000, []planner.Depth{{AfterS: 300, KW: 550}, {AfterS: 900, KW: 700}}
+		sites := []area.Site{{Name: "a", Summary: new(area.Summarize(&status, &command.State{}, time.Time{}))}, site("b", 1000, 100)}
+		assert.Equal(t, inReach, area.OutOfReach(cut(650), sites) == "", mode)
+		assert.Contains(t, area.OutOfReach(cut(700), sites), "out of reach", mode)
+	}
 }

@@ -22,6 +22,8 @@ type Summary struct {
 	AvailableAloneKW float64 `json:"available_alone_kw"`
 	// AvailableWithNoticeKW is how deep it can go in five minutes.
 	AvailableWithNoticeKW float64 `json:"available_with_notice_kw"`
+	// ReachKW is that with the machines that may rest. A site of 0.7.0 gives none.
+	ReachKW float64 `cbor:"reach_kw,omitempty" json:"-"`
 	// Parts has the highest revision of each of its parts, by command.PartID, until their planned ends.
 	Parts map[string]Progress `cbor:"parts" json:"-"`
 	// Calls has the ids of the open calls that it took.
@@ -61,7 +63,7 @@ func Summarize(status *planner.Status, state *command.State, now time.Time) Summ
 	summary := Summary{
 		State: status.State, PowerKW: status.PowerKW, BaselineKW: status.NextBaselineKW(),
 		AvailableKW: status.AvailableKW, AvailableAloneKW: status.AvailableAloneKW, AvailableWithNoticeKW: status.AvailableWithNoticeKW,
-		Parts: map[string]Progress{}, AtUnixMS: now.UnixMilli(),
+		ReachKW: status.ReachKW(), Parts: map[string]Progress{}, AtUnixMS: now.UnixMilli(),
 	}
 	for i := range state.AreaCommands {
 		if c := &state.AreaCommands[i]; c.Open() {

@@ -106,7 +106,7 @@ func (a Account) OutOfReach(r command.Request) string {
 		return ""
 	}
 	cutKW := r.CutFromKW(a.NextBaselineKW())
-	reachKW := max(a.AvailableWithNoticeKW, a.restingReachKW())
+	reachKW := a.ReachKW()
 	committedKW := a.CommitmentKW
 	if a.Week != nil {
 		committedKW = a.Week.KW(r.StartAt)

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/core/command"
-	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/rest"
 )
 
@@ -16,16 +15,6 @@ func (s *spell) heldUntil(now time.Time, agenda *command.Agenda) time.Time {
 		awakeKW += s.status.Rest.SavedKW
 	}
 	return agenda.HeldUntil(now, awakeKW)
-}
-
-// restingReachKW is the cut that notice brings if machines may rest, which the firm figures leave out. Otherwise it is 0.
-func (a Account) restingReachKW() (kw float64) {
-	for _, depth := range a.AvailableByTime {
-		if depth.AfterS <= plan.NoticeS && a.Rest != nil && a.Rest.Mode.Rests() {
-			kw = depth.KW
-		}
-	}
-	return kw
 }
 
 // ceilingsAhead lists the scheduled ceilings, while any machine rests. A scheduled cut is left out, since machines that stayed

@@ -1,6 +1,9 @@
 package planner
 
-import "github.com/ebbgate/ebbgate/internal/core/forecast"
+import (
+	"github.com/ebbgate/ebbgate/internal/core/forecast"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
 
 // depthTimesS are the times after a call for which the offer gives a depth, besides the firm cut's deadline.
 var depthTimesS = [...]float64{60, 300, forecast.LongestS}
@@ -22,4 +25,15 @@ func (p *Planner) depths() []Depth {
 		depths = append(depths, Depth{afterS, max(kw, depths[len(depths)-1].KW)})
 	}
 	return depths
+}
+
+// ReachKW is the cut that full notice brings. It counts on the machines that may rest, which the firm figures leave out.
+func (s *Status) ReachKW() float64 {
+	kw := s.AvailableWithNoticeKW
+	for _, depth := range s.AvailableByTime {
+		if depth.AfterS <= plan.NoticeS && s.Rest != nil && s.Rest.Mode.Rests() {
+			kw = max(kw, depth.KW)
+		}
+	}
+	return kw
 }
