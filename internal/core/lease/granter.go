@@ -51,6 +51,9 @@ func NewGranter(nowS float64) *Granter {
 	return &Granter{raisesFromS: nowS + countedS, pools: map[fleet.Pool][]*claim{}, claims: map[claimName]*claim{}}
 }
 
+// Raises reports whether every grant of an earlier leader has lapsed.
+func (g *Granter) Raises(nowS float64) bool { return nowS >= g.raisesFromS }
+
 // Grant answers a peer. Room goes first to what peers need now, and then to what they would want, each in proportion.
 // Reserves do not follow need, since a failure moves its answers before any ask could. peers counts all that the site has.
 func (g *Granter) Grant(nowS float64, site string, ask *Ask, peers int, capacity Capacity) Grant {
@@ -66,7 +69,7 @@ func (g *Granter) Grant(nowS float64, site string, ask *Ask, peers int, capacity
 		c.release(ask.ReleasesS)
 		others := g.others(c)
 		unclaimed := room - others.inForce
-		if nowS < g.raisesFromS {
+		if !g.Raises(nowS) {
 			unclaimed = 0
 		}
 		given := min(c.fairPart(room, others), max(unclaimed, size*demand.Held))
@@ -161,7 +164,7 @@ func (g *Granter) InForce(nowS float64, site string, pool fleet.Pool) (room Room
 	g.lapse(nowS)
 	c := g.claims[claimName{site, pool}]
 	if c == nil {
-		return room, nowS >= g.raisesFromS
+		return room, g.Raises(nowS)
 	}
 	room.Load = c.inForce().load
 	for at := range c.grants {

@@ -18,6 +18,7 @@
 //   - A granter may lower a grant at once, and its routers and gates may decline any request. A lease is a plan, not a promise of service.
 //   - A lease is a rate of work. Each end holds its own routers to it with a Budget, so neither relies on the other's count.
 //   - A lease that is in use outlives its holder's controllers. The granter then renews it unasked, like any other, and alone keeps count.
+//     Its leader hands that ask on to a successor.
 //     Routers do not hear if it shrinks or ends, so they go by the granter's verdict on each request.
 //   - Each peer's reserve for moved answers is an equal part of the granter's room, whoever asks. So all may use theirs at once.
 package lease
@@ -27,6 +28,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/forecast"
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
 )
 
 const (
@@ -131,10 +133,18 @@ func (d *Demand) Terms(yield func(Terms, float64) bool) {
 
 // ByUse is the ask that a granter makes in the name of a holder that has stopped asking, but goes on sending.
 // It claims to hold nothing, since the room that the holder once had may have gone to another.
-func (a *Ask) ByUse() *Ask {
-	again := Ask{To: a.To, SentS: a.SentS, Pools: slices.Clone(a.Pools), Cutting: a.Cutting}
-	for at := range again.Pools {
-		again.Pools[at].Held = 0
+func (a *Ask) ByUse() *Ask { return a.Holding(&Grant{}) }
+
+// Holding is the ask as a holder would repeat it once it had a grant.
+func (a *Ask) Holding(grant *Grant) *Ask {
+	again := Ask{To: a.To, SentS: a.SentS, Cutting: a.Cutting}
+	for _, demand := range a.Demands() {
+		held := *demand
+		held.Held = 0
+		if at := slices.IndexFunc(grant.Pools, func(r Room) bool { return r.Pool == held.Pool }); at >= 0 {
+			held.Held = numeric.Ratio(grant.Pools[at].Load.Requests, held.Load.Requests)
+		}
+		again.Pools = append(again.Pools, held)
 	}
 	return &again
 }

@@ -218,7 +218,11 @@ func (s *spell) inherit(nowS float64, left *Handover, leftAtS float64) {
 		s.planner.RestoreOld(left.Planner)
 		return
 	}
-	s.planner.Restore(leftAtS, left.Planner)
+	memory := left.Planner
+	if s.standsIn {
+		memory = memory.WithoutGrants()
+	}
+	s.planner.Restore(leftAtS, memory)
 	s.unseenFromS, s.unseenToS = leftAtS, nowS
 	s.normalKW, s.gateAtS = left.NormalKW, leftAtS-left.ReportAgeS
 	s.noteHeldBack(leftAtS, left.HeldBackS)

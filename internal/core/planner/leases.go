@@ -106,7 +106,6 @@ func (p *Planner) Asked(nowS float64, from string, ask *lease.Ask) (lease.Grant,
 	}
 	reason, roomShares := "", map[fleet.Pool]float64{}
 	clear(asker.asked)
-	asker.lastAsk, asker.grantedS = ask, nowS
 	if ask.Cutting {
 		asker.cutsUntilS = nowS + lease.TermS
 	}
@@ -127,6 +126,7 @@ func (p *Planner) Asked(nowS float64, from string, ask *lease.Ask) (lease.Grant,
 		}
 		return numeric.Ratio(size, roomShares[demand.Pool]), rooms[pool.ID]
 	})
+	asker.lastAsk, asker.grantedS = ask.Holding(&grant), nowS
 	grant.Reason, grant.Mismatch = reason, reason
 	if ps.neighbourCuts(nowS) {
 		grant.Reason = "another site of its area has a cut in force"
@@ -150,7 +150,12 @@ func (p *Planner) renewUsedLeases(nowS float64) {
 	const missedS = 4 * lease.RenewS
 	for _, other := range p.peers.others {
 		if other.lastAsk != nil && other.guestS > other.grantedS+missedS {
-			p.Asked(nowS, other.Site, other.lastAsk.ByUse())
+			// A new leader renews only what is held, and the last grant is held for its term.
+			ask := other.lastAsk
+			if p.peers.granter.Raises(nowS) || nowS > other.grantedS+lease.TermS {
+				ask = ask.ByUse()
+			}
+			p.Asked(nowS, other.Site, ask)
 		}
 	}
 }
@@ -251,7 +256,22 @@ func (p *Planner) peerStatus(other *peer) PeerStatus {
 }
 
 // remember copies what a successor takes over.
-func (ps *peers) remember() peerMemory { return ps.shifted(0) }
+func (ps *peers) remember(nowS float64) peerMemory {
+	memory := ps.shifted(0)
+	memory.Asks = map[string]*lease.Ask{}
+	for _, other := range ps.others {
+		if other.lastAsk != nil && nowS < other.guestS+lease.TermS {
+			memory.Asks[other.Site] = other.lastAsk
+		}
+	}
+	return memory
+}
+
+// WithoutGrants is for a stand-in, which must renew no lease: a leader beyond its reach may have given that room to another.
+func (m Memory) WithoutGrants() Memory {
+	m.Peers.Asks = nil
+	return m
+}
 
 // shifted is a copy for a clock that is byS ahead.
 func (m peerMemory) shifted(byS float64) peerMemory {
@@ -271,4 +291,7 @@ func (p *Planner) restorePeers(memory *Memory, byS float64) {
 	}
 	ps.peerMemory = memory.Peers.shifted(byS - transitS)
 	ps.dropStrayLeases()
+	for _, other := range ps.others {
+		other.lastAsk, other.grantedS = memory.Peers.Asks[other.Site], memory.AtS+byS-transitS
+	}
 }

@@ -59,7 +59,7 @@ func (p *Planner) Memory() Memory {
 		Power: p.power.Memory(), Errors: p.forecaster.Errors.Clone(), Allocator: p.allocator.Memory(),
 		LeaderlessS: p.contact.unsettledS(p.latest.NowS), Numbering: p.roster.Numbering, Roles: make([]plan.Role, p.roster.SlotCount),
 	}
-	memory.Peers, memory.Hung = p.peers.remember(), p.hungEngines()
+	memory.Peers, memory.Hung = p.peers.remember(p.latest.NowS), p.hungEngines()
 	memory.FeedPower = make(map[string]metering.Memory, len(p.feeds))
 	for _, f := range p.feeds {
 		memory.FeedPower[f.identity()] = f.memory()

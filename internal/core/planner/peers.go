@@ -49,6 +49,8 @@ type peerMemory struct {
 	NeighboursKW float64
 	// GuestsKW is the most that guests from other areas have lately added to the baseline.
 	GuestsKW float64 `cbor:",omitempty"`
+	// Asks has the last ask of each peer that is sending guests, in case it has no controller to ask again. Only a handover fills it.
+	Asks map[string]*lease.Ask `cbor:",omitempty"`
 }
 
 type peer struct {
@@ -61,7 +63,8 @@ type peer struct {
 	suspendedUntilS float64
 	// asked has one entry a pool, from its last ask.
 	asked []forecast.Load
-	// lastAsk was answered or renewed at grantedS. Routers last told of a guest of its at guestS.
+	// lastAsk was answered or renewed at grantedS, and holds what was granted.
+	// Routers last told of a guest of its at guestS.
 	lastAsk          *lease.Ask
 	grantedS, guestS float64
 	// cutsUntilS is when its last word that it has a cut lapses.

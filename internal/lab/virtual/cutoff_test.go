@@ -41,6 +41,17 @@ func TestAnAreasCallOutlivesTheSiteThatTookIt(t *testing.T) {
 	t.Log(report.Summary())
 }
 
+func TestALeaseInUseOutlastsItsGrantersLeaderThoughItsHolderHasNone(t *testing.T) {
+	t.Parallel()
+	m := busyFleet(t, "{at_s: 70, site: south-1, curtail: {cut_kw: 60, for_s: 600}}", "{at_s: 90, site: south-1, kill: controllers}",
+		"{at_s: 100, site: east-1, kill: controller/leader}", "{at_s: 100, site: west-1, kill: controller/leader}")
+	m.DurationS = 140
+	report, _ := watchFleet(t, m)
+	assert.True(t, report.Passed, report.Summary())
+	south := report.Sites[0]
+	assert.GreaterOrEqual(t, south.BeforeKW-slices.Max(south.Report.PowerKW[95:140]), 0.9*60, "alone it cuts under 40 kW")
+}
+
 func TestWorkGoesOnLeavingWithNoControllerUntilTheCutEnds(t *testing.T) {
 	t.Parallel()
 	m := busyFleet(t, "{at_s: 70, site: south-1, curtail: {cut_kw: 60, for_s: 80}}", "{at_s: 90, site: south-1, kill: controllers, back_after_s: 25}",
