@@ -281,6 +281,23 @@ func TestAContextThatIsTooLongForTheGapLeavesFirstOnceAllPeersAreSilent(t *testi
 	assert.Greater(t, patienceS(), wire.LeastPeerSilenceS, "one link may only have lost a packet twice")
 }
 
+func TestShortContextsComeHomeFirstIfTheSiteCannotReadThemAllInTime(t *testing.T) {
+	for _, overdrawn := range []bool{false, true} {
+		s := newSender()
+		s.Plan().Plan.Away[fleet.Large].Overdrawn = overdrawn
+		r := s.begin(anywhere)
+		r.Forwarded(s.nowS, wire.Verdict{Model: big})
+		r.Need.Profile = new(profiles.Larkspur(fleet.Large))
+		r.Need.ContextTokens = 15_000
+		shortFirst := func(allSilent bool) bool {
+			return r.Need.PeerSilenceS(s.nowS, 500, allSilent) < r.Need.PeerSilenceS(s.nowS, 15_000, allSilent)
+		}
+		assert.Equal(t, overdrawn, shortFirst(true))
+		assert.False(t, shortFirst(false), "other peers read what one has lost")
+		assert.InDelta(t, wire.UrgentPeerSilenceS, r.Need.PeerSilenceS(s.nowS, 60_000, true), 0, "it needs an empty instance")
+	}
+}
+
 func TestALastingAnswerLeavesASilentLinkBeforeOtherShortContexts(t *testing.T) {
 	s := newSender()
 	r := s.begin(anywhere)

@@ -22,7 +22,9 @@ func (r *Request) relaySource(relay action.Relay) {
 	relay.Source, relay.Silences, relay.Hold = j.Source, r.history.Silences(), r.record.Hold()
 	relay.Need = j.NeedOn(j.Source.Model)
 	relay.Need.Overloaded = r.search.Overloaded()
-	relay.Need.Lasts = j.Source.Site != "" && j.Lasts()
+	if j.Source.Site != "" {
+		relay.Need.Lasts, relay.Need.Overdrawn = j.Lasts(), r.sender.Overdrawn()
+	}
 	if r.renewing = r.record != nil; r.renewing {
 		relay.Renewal = r.record.Renewal(relay.Commit)
 	}

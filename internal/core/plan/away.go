@@ -16,6 +16,8 @@ type Away struct {
 	Trim                Trim `cbor:",omitzero"`
 	// TooLongShare of the other work that may leave has prompts which could not be read again within that gap. They take the highest draws.
 	TooLongShare float32 `cbor:",omitempty"`
+	// Overdrawn is set while so many machines rest that the pool could not read all that has left within the gap.
+	Overdrawn bool `cbor:",omitempty"`
 	// Leases bound all: no more leave than the sum of those that a router can use.
 	Leases []Lease
 	// Nearby is the same for the sites of this area, or nil. Its Share is of the requests that may run there and have not left by the shares above.

@@ -307,7 +307,7 @@ func (p *Planner) planPeers(nowS float64, routing *allocate.Routing, next *plan.
 	next.Away, next.Hosted = map[fleet.Pool]*plan.Away{}, plan.Hosted{}
 	for id, pool := range p.pools {
 		away := &plan.Away{Share: float32(routing.OtherAreas), ContextShare: float32(routing.Contexts), Leases: ps.leases[id][distant]}
-		away.TooLongShare, away.Trim = ps.Arrivals[id].tooLongShare(), routing.Trim
+		away.TooLongShare, away.Trim, away.Overdrawn = ps.Arrivals[id].tooLongShare(), routing.Trim, p.overdrawn(pool)
 		if leases := ps.leases[id][nearby]; len(leases) > 0 && p.allocator.Hold.Cutting(p.order) == nil {
 			away.Nearby = &plan.Away{Share: float32(routing.SameArea), TooLongShare: away.TooLongShare, Leases: leases}
 		}

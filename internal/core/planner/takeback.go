@@ -23,6 +23,15 @@ func (p *Planner) takeBack(pool *pool) lease.TakeBack {
 	return lease.TakeBack{ReadS: pool.Typical.PrefillS(heldTokens), HomeS: readingS * float64(len(pool.Instances))}
 }
 
+// overdrawn is plan.Away's. The reserve of awake machines is for the site's own work, and not for reading all of it again at once.
+func (p *Planner) overdrawn(pool *pool) bool {
+	if pool.Rest.Out == 0 {
+		return false
+	}
+	back := p.takeBack(pool)
+	return back.ReadS*p.leftShare(pool.ID, distant) > back.HomeS
+}
+
 // noteLostPeers marks a surge when routers lose a peer. If it has lost power, its clients bring all their answers here at once.
 // Taken for noise, that would hold the site well under its limits for minutes.
 func (ps *peers) noteLostPeers(nowS float64) {

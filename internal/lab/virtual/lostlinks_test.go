@@ -47,3 +47,19 @@ func TestASiteThatRestsMachinesRefusesNobodyWhenItsWorkComesHome(t *testing.T) {
 	require.NotNil(t, report.Sites[0].Report.Rests)
 	knownbug.Expect(t, "F7", func(t knownbug.T) { assert.NotContains(t, report.Summary(), string(score.NeedlessRefusal)) })
 }
+
+func TestFewAnswersAreLateWhenARestingSiteCannotReadThemAllInTime(t *testing.T) {
+	t.Parallel()
+	resting := strings.NewReplacer("rate: 90", "rate: 40", "mean: 1500, sigma: 0.6, max: 8192", "mean: 4500, sigma: 1.2, max: 20000",
+		"mean: 250", "mean: 700", "max: 600", "max: 1200")
+	m := fleetOf(t, resting.Replace(busySite)+"rest_machines: in_cuts\n",
+		"{at_s: 60, site: south-1, curtail: {cut_kw: 100, for_s: 3600}}", "{at_s: 160, isolate: [site/south-1], from: sites}")
+	var late, moved int
+	for m.Seed = 1; m.Seed <= 3; m.Seed++ {
+		report := playFleet(t, m, "", virtual.Options{NoHistory: true})
+		assertNothingLostOrMisplaced(t, report)
+		south := report.Sites[0].Report
+		late, moved = late+south.Requests.Late, moved+south.Moves.Answers
+	}
+	assert.Less(t, late, moved/6, "a quarter are late if the longest contexts go first")
+}

@@ -30,6 +30,12 @@ func (s *Sender) away() *plan.Away {
 	return s.job.Site.Plan().Away(s.job.NowS, s.job.Pool())
 }
 
+// Overdrawn is plan.Away's, for the request's pool.
+func (s *Sender) Overdrawn() bool {
+	away := s.away()
+	return away != nil && away.Overdrawn
+}
+
 // ByPlan returns the peer to ask in place of a search at home, or nil. A new request goes if the plan says so, and so does one that another peer has dropped.
 func (s *Sender) ByPlan() *peers.Peer {
 	j, leave, away := s.job, s.leave, s.away()

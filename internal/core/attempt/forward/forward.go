@@ -116,6 +116,7 @@ func (s *Sender) send(to *peers.Peer, sendingS float64, baggage *Baggage) {
 		KnownTokens: j.Cached.Tokens,
 	}}
 	s.asked.Need.Profile, s.asked.Need.Overloaded = j.Site.PoolProfile(j.Pool()), baggage.Overloaded
+	s.asked.Need.Overdrawn = s.Overdrawn()
 	f := &s.asked.Forward
 	s.stateTerms(f)
 	f.WaitedS = j.TokenlessS() - j.NetworkS() + to.RoundTripS() // the peer allows for its own gates

@@ -41,6 +41,8 @@ type Need struct {
 	HandedOver bool
 	// Lasts is set if the stream comes from a peer, and its answer may well go on for minutes.
 	Lasts bool
+	// Overdrawn is set if it comes from a peer, and its own site could not read all such answers in time.
+	Overdrawn bool
 }
 
 // S is the need of a stream whose link fell silent at silentFromS. contextTokens is 0 until the stream's first token, and
@@ -80,13 +82,18 @@ func (n Need) PeerSilenceS(silentFromS float64, contextTokens int, allSilent boo
 	// All of a link's answers move at once. Each waits for a share of the time that it can spare, so that the longest find room first.
 	// One that is too long for the gap has only a cache or the link's return to hope for. It outlasts a packet that is lost twice.
 	// But if all answers are about to come home, it needs an empty instance before they have taken every one.
-	const spareShare, tooLongS = 0.34, 0.7
+	// If some must be late in any case, each long context would take the time of many short ones. So those that need up to shortS go first.
+	const spareShare, tooLongS, shortS = 0.34, 0.7, 1.0
 	needS := n.S(silentFromS, contextTokens)
 	switch spareS := fleet.RecoveryGapS - needS; {
 	case needS == 0 && !allSilent:
 		return tooLongS
 	case needS == 0, spareS < wire.UrgentPeerSilenceS:
 		return wire.UrgentPeerSilenceS
+	case allSilent && n.Overdrawn && needS > shortS:
+		return wire.MostPeerSilenceS
+	case allSilent && n.Overdrawn:
+		return wire.LeastPeerSilenceS
 	case n.Lasts, contextTokens > n.ContextTokens+LastingTokens: // it keeps any instance awake, so it must not be left scraps of room on all
 		return wire.LeastPeerSilenceS
 	default:
