@@ -258,10 +258,10 @@ func (p *Planner) peerStatus(other *peer) PeerStatus {
 // remember copies what a successor takes over.
 func (ps *peers) remember(nowS float64) peerMemory {
 	memory := ps.shifted(0)
-	memory.Asks = map[string]*lease.Ask{}
+	asks := map[string]*lease.Ask{}
 	for _, other := range ps.others {
 		if other.lastAsk != nil && nowS < other.guestS+lease.TermS {
-			memory.Asks[other.Site] = other.lastAsk
+			asks[other.Site], memory.Asks = other.lastAsk, asks
 		}
 	}
 	return memory
@@ -290,6 +290,7 @@ func (p *Planner) restorePeers(memory *Memory, byS float64) {
 		return
 	}
 	ps.peerMemory = memory.Peers.shifted(byS - transitS)
+	ps.Asks = nil
 	ps.dropStrayLeases()
 	for _, other := range ps.others {
 		other.lastAsk, other.grantedS = memory.Peers.Asks[other.Site], memory.AtS+byS-transitS
