@@ -8,6 +8,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/forecast"
 	"github.com/ebbgate/ebbgate/internal/core/forecast/forecasttest"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/profiles"
 )
 
@@ -49,4 +50,18 @@ func TestAPoolThatGathersKeepsFewerBusyByTheDeadlineButNoFewerThanAreStuck(t *te
 	assert.Less(t, busyAt(true, forecast.DeadlineS), busyAt(false, forecast.DeadlineS)-5)
 	assert.Greater(t, busyAt(true, forecast.DeadlineS), float64(stuck))
 	assert.InDelta(t, busyAt(false, forecast.HeldForS), busyAt(true, forecast.HeldForS), 1)
+}
+
+// Half of the answers end just after the deadline, so it is the cut at the deadline that bounds the offer.
+func TestTheOfferAllowsForAHerdAtTheDeadline(t *testing.T) {
+	firmKW := func(herd float64) float64 {
+		e := forecasttest.Site(profiles.Larkspur, 200, 0)
+		p, flow := e.Pools[forecasttest.Large], forecasttest.AddFlow(e, forecasttest.Fixed, 0, 1, 1000, 1000)
+		forecasttest.Start(e, flow, 80, 300)
+		forecasttest.Start(e, flow, 80, 900)
+		p.HasContexts, p.Priced, p.Gathers, p.Herd = true, true, true, herd
+		return forecaster(e).Deepest(forecast.Allocation{}).FirmKW(e.Site.KW, forecast.DeadlineS, 0)
+	}
+	assert.Greater(t, firmKW(0), 50.0)
+	knownbug.Expect(t, "AG3", func(t knownbug.T) { assert.Less(t, firmKW(10), firmKW(0)-10) })
 }

@@ -13,6 +13,8 @@ const (
 	// queueTokens is the most that is usually ahead of a load on its two links: about two of the longest contexts.
 	// Between two machines that are both full, up to worstQueueTokens may pass it.
 	queueTokens, worstQueueTokens = 220_000, 500_000
+	// Over slow links only the longest contexts cross, so a load also allows for queueLoads of its own length.
+	queueLoads = 5
 	// Contexts leave the machines that are packed, whose links are used packedUse times as much as the mean, up to mostUse.
 	packedUse, mostUse = 2, 0.8
 	// A load is allowed burstFactor times such a link's queue, since it needs two at once and some are far longer. That is fitted to drills.
@@ -23,9 +25,9 @@ const (
 
 // links is what a router knows of those queues.
 type links struct {
-	// usualS is the wait for queueTokens under plan.
-	plan   *plan.Plan
-	usualS float64
+	// slowestTokenS is the most that any pool's token takes under plan.
+	plan          *plan.Plan
+	slowestTokenS float64
 	// turns and spanS are fading sums of the router's long turns, and of the time in which they came. The last came at lastS.
 	turns, spanS, lastS float64
 	// A packed machine's link would have carried the loads of all the earlier ones by clearS, and needs turnS more for the last.
@@ -44,15 +46,16 @@ func (l *links) addTurn(nowS float64, current *plan.Plan) {
 	}
 }
 
-// waitS is the longest that a load is taken to wait. All pools' loads share the links, so it goes by the one with the slowest tokens.
-func (l *links) waitS(nowS float64, current *plan.Plan, far plan.Fetch) float64 {
+// waitS is the longest that a load of so many tokens is taken to wait. All pools' loads share the links, so it goes by the slowest tokens.
+func (l *links) waitS(nowS float64, current *plan.Plan, far plan.Fetch, tokens int) float64 {
 	if current != l.plan && current != nil {
-		l.plan, l.usualS = current, 0
+		l.plan, l.slowestTokenS = current, 0
 		for _, pool := range current.Pools {
 			if pool.Prices != nil {
-				l.usualS = max(l.usualS, float64(pool.Prices.Far.TokenS)*queueTokens)
+				l.slowestTokenS = max(l.slowestTokenS, float64(pool.Prices.Far.TokenS))
 			}
 		}
 	}
-	return max(l.usualS, far.LoadS(queueTokens)) + burstFactor*max(l.clearS-nowS, 0)
+	aheadTokens := min(max(queueLoads*tokens, queueTokens), worstQueueTokens)
+	return max(l.slowestTokenS*float64(aheadTokens), far.LoadS(aheadTokens)) + burstFactor*max(l.clearS-nowS, 0)
 }

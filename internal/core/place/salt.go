@@ -60,7 +60,7 @@ func (s *Search) crossesLinks(to *instance, far plan.Fetch) bool {
 	if s.request.Recovery != nil && s.pool.long(tokens) {
 		return 2*far.LoadS(tokens) < to.spec.Profile.PrefillS(float64(tokens))
 	}
-	waitS := s.placer.affinity.links.waitS(s.beganS, s.placer.held.Plan, far)
+	waitS := s.placer.affinity.links.waitS(s.beganS, s.placer.held.Plan, far, tokens)
 	return s.request.WaitedS+waitS+far.LoadS(tokens) < s.request.Class.FirstTokenS(tokens)
 }
 

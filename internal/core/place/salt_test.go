@@ -46,6 +46,11 @@ func TestOnlyAPromptThatCanWaitForALinkKeepsItsSaltOnAnotherMachine(t *testing.T
 	assert.Equal(t, plan.Passage{Fetch: farFetch, Salt: earlierSalt}, passage(placer, readTurn(3000), "gate-4"))
 }
 
+func TestOverSlowLinksALongTurnAllowsForOthersOfItsOwnLength(t *testing.T) {
+	assert.True(t, passage(sharingSite(plan.Fetch{Share: 1, TokenS: 35e-6}), readTurn(90_000), "gate-4").Resalted)
+	assert.False(t, passage(sharingSite(farFetch), readTurn(90_000), "gate-4").Resalted)
+}
+
 func TestATurnThatHasWaitedHasLessTimeForALink(t *testing.T) {
 	request := readTurn(30_000)
 	assert.False(t, passage(sharingSite(farFetch), request, "gate-4").Resalted)

@@ -23,8 +23,6 @@ type queue struct {
 	served [maxOvertakers]float64
 	// scrapedS is when the last scrape began, and emptyS the last that showed none of the gate's requests waiting.
 	scrapedS, emptyS float64
-	// waitingRuns is how many the last showed waiting, but for any canary.
-	waitingRuns int
 	// surplus counts the scrapes since then that showed more than the order explains, less those that did not.
 	surplus int
 }
@@ -47,8 +45,7 @@ func (r *Run) hasNoOutput() bool {
 // noteWaiting takes a scrape that began at begunS.
 func (in *Instance) noteWaiting(begunS float64) {
 	q, waiting := &in.queue, in.engine.OwnWaiting()
-	q.scrapedS, q.waitingRuns = begunS, waiting-in.engine.CanariesOpen()
-	if waiting == 0 {
+	if q.scrapedS = begunS; waiting == 0 {
 		q.emptyS, q.surplus = begunS, 0
 		return
 	}

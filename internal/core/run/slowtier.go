@@ -30,9 +30,12 @@ func (in *Instance) givesUpLoad(now Now, r *Run) bool {
 			unread += int(other.sequences)
 		}
 	}
-	passed, waiting := in.queue.served[maxOvertakers-1] > r.committedS, in.queue.waitingRuns
+	servedS, waiting := in.queue.served[maxOvertakers-1], in.engine.OwnWaiting()
+	if in.engine.CanarySentS() > servedS { // even one that has timed out may still be in the gauges
+		waiting--
+	}
 	if in.engine.ShowsPrompts() && (waiting <= 0 || now.AwakeS > in.queue.scrapedS+enqueueS) {
 		return false
 	}
-	return passed || waiting >= unread
+	return servedS > r.committedS || waiting >= unread
 }
