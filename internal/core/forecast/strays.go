@@ -1,7 +1,5 @@
 package forecast
 
-import "github.com/ebbgate/ebbgate/internal/core/numeric"
-
 // Prices keep long contexts off a pool's packed lanes. In the deepest cut the few other open instances are full, so those contexts
 // keep instances awake beyond the allocation. See journal/contexts-beside-lanes.md.
 
@@ -28,17 +26,6 @@ func (p *Pool) lanedVariance(moves Moves) float64 {
 	return max(variance, 0)
 }
 
-// contextsAway is the share of the pool's long contexts that some moves have read in other areas. Positions weigh the flows by their long prompts.
-func (p *Pool) contextsAway(moves Moves) float64 {
-	away := 0.0
-	for _, f := range p.Flows {
-		if int(f.ID) < len(moves) {
-			away += p.Share(f, nil) * f.Arriving.Positions * moves[f.ID].Contexts
-		}
-	}
-	return numeric.Ratio(away, p.Present(nil).Positions)
-}
-
 // straysW is the power of those instances at a horizon, when draining of the closed ones have yet to empty.
 // A pool that gives up its lanes has few, which tiedWakesW counts.
 func (p *Pool) straysW(a Allocation, draining, horizonS float64) float64 {
@@ -46,5 +33,5 @@ func (p *Pool) straysW(a Allocation, draining, horizonS float64) float64 {
 		return 0
 	}
 	tied := float64(a.Awake(p)) * p.Tied.share(p.heldTokensAfter(a.Moves, float64(a.Busy[p.ID]), horizonS))
-	return min(p.readApart()*(1-p.contextsAway(a.Moves))+closedHomeShare*tied, max(float64(a.Idle(p))-draining, 0)) * p.WakeW()
+	return min(p.readApart()+closedHomeShare*tied, max(float64(a.Idle(p))-draining, 0)) * p.WakeW()
 }

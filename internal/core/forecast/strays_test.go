@@ -34,15 +34,3 @@ func TestTheFewestInstancesKeepNoRoomForBurstsOfContextsThatAreReadApart(t *test
 	assert.Greater(t, fewest(true, bursty, 0), fewest(true, usual, 0)+10)
 	assert.Equal(t, fewest(false, usual+bursty, 0), fewest(false, usual, bursty), "with no prices, the lanes take those prompts too")
 }
-
-func TestContextsThatAreSentAwayKeepNoInstanceAwake(t *testing.T) {
-	awake := func(longContexts float64) float64 {
-		f := withTiedTurns(0)
-		p := f.Pools[forecasttest.Large]
-		p.LongContexts = longContexts
-		moves := make(forecast.Moves, len(f.Flows))
-		moves[p.Flows[0].ID] = forecast.Move{Taken: 0.75, Away: 0.75, Contexts: 0.75}
-		return 1000 * f.Power(forecast.Allocation{Busy: []int{100, 0}, Moves: moves, Deepest: true}, forecast.Settled).Mean / p.WakeW()
-	}
-	assert.InDelta(t, 3, awake(12)-awake(0), 0.01)
-}
