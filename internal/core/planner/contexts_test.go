@@ -125,6 +125,12 @@ func TestTheBurstsOfLongContextsAreKeptApartFromOtherPrompts(t *testing.T) {
 	assert.InDelta(t, 1.3e6, variance, 0.3e6)
 	assert.Less(t, share, 0.01)
 
+	withPeer, pool := plannerOfAgents()
+	withPeer.SetPeers(fleet.Location{Site: "here"}, []fleet.Location{{Site: "there"}})
+	withPeer.Restore(0, memory)
+	withPeer.describePeers(0)
+	assert.Zero(t, pool.Flows[0].ContextsVariance, "a site with peers keeps room for all")
+
 	memory.Traffic.Bursts[0].Rest = unevenness{}
 	_, share = restOf(memory)
 	assert.InDelta(t, 1, share, 0, "a leader that did not keep them apart leaves room for all")

@@ -186,6 +186,9 @@ func (p *Planner) describePeers(nowS float64) {
 		other.taken, other.declined = keep*other.taken, keep*other.declined
 	}
 	for _, f := range p.traffic.Flows {
+		// A site with peers keeps room for bursts of contexts, since it would otherwise grant that power to guests.
+		// That costs a small site a few instances of its deepest cut. See journal/contexts-beside-lanes.md.
+		f.described.ContextsVariance = 0
 		if pool := p.pools[f.described.FirstPool]; len(pool.all) > 0 {
 			f.describeDepartures(&pool.Profile, p.traffic.SpanS, elapsedS)
 		}
