@@ -27,8 +27,8 @@ To learn the design, read [job-and-target](job-and-target.md), [open-set](open-s
 - [placement-on-separate-machines](placement-on-separate-machines.md): a unit at full size and three sites with that search, and where the time goes now.
 - [a-congested-router](a-congested-router.md): how a router tells its own slow path from an island.
 - [a-stalling-gate](a-stalling-gate.md): why answers ran twice on hosts that stall, and a gate that asks for patience.
-- [contexts-beside-lanes](contexts-beside-lanes.md): why a busy site offered too much, and three slower golden commands.
-- [learning-the-floor](learning-the-floor.md): learning in a cut how tightly a site really packs, and why a rack still dips it.
+- [contexts-beside-lanes](contexts-beside-lanes.md): why a busy site offered too much, and why a small one cut less deeply than 0.7.0.
+- [learning-the-floor](learning-the-floor.md): learning in a cut how tightly a site really packs.
 - [status-from-the-forecast](status-from-the-forecast.md): one forecast for status, and why one wrong run in 100 is out of reach.
 - [riding-through-faults](riding-through-faults.md): the least dip that physics allows when links, a site or the controllers are lost, and each gain.
 - [one-price-for-a-context](one-price-for-a-context.md): how long contexts are placed, and the cuts with a tier, with none and with peers.

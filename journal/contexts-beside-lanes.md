@@ -101,12 +101,12 @@ With the last, a unit's whole offer was firm through the slow network and its st
 
 ### Not at a site with peers
 
-With the change, three of `fleet/faults` at 0.04 broke a promise that they had kept, on their one seed. **So a site with peers keeps the old room, and the smaller cut.** I did not show that either failure was more than chance.
+With the change, three of `fleet/faults` at 0.04 broke a promise that they had kept, on their one seed. **So a site with peers keeps the old room, and the smaller cut** (X10810). I did not show that either failure was more than chance.
 
 - **A receiver refused one request beside guests,** after another had lost power. A grant counts on the fewest instances, so it is larger with the change.
 - **In two, the same promise for 30 s was too low:** 60.7 kW, for a cut of 72.6. Seven other seeds were honest, and so were seven with the old room. On the first seven seeds, 90% took 9.7 s on average, and 9.6 with that room.
 
 That promise showed a fault of the forecast, which is still there. It counts a stray for each long context that is being read, even where those are being sent away.
-Counting only those that stay raised the promise to 63.9 kW, which is still 12% low. It also raised that site's offer from 28 kW to 30, and had run on one seed, so it was taken back ("Count no instance as woken by a long context that is sent away").
+Counting only those that stay raised the promise to 63.9 kW, which is still 12% low. It also raised that site's offer from 28 kW to 30, and had run on one seed, so it was taken back (`e6b8a09e`).
 
 **Still in the way:** at this size a pool's share of contexts wanders about a quarter, so it can give up its lanes in the middle of a cut. Its gates then decline 3 to 8 proposals a request, and its offer jumps by several kW. The noise also still counts a context as read within one second, which is part of why a cut of 11 kW is held at 23.

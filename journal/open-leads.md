@@ -20,7 +20,7 @@
 - `faults/slow-search` allows a late request if it was sent within a round trip before a stall began, and lost no more than the stall. The scorer still calls it late, though its gate may have admitted it.
 - `TestACutRidesThroughLostLinksAndLostControllers` skips a missed cut if its host has stalled for 120 ms in the minute before.
 - Golden runs pin what happens, and judge none of it.
-- A small site with peers and long contexts [keeps a few instances too many open](contexts-beside-lanes.md#not-at-a-site-with-peers) in its deepest cut. Its forecast also counts instances as woken by contexts that it sends away.
+- A called site's forecast [counts instances as woken](contexts-beside-lanes.md#not-at-a-site-with-peers) by contexts that it sends away, so a small one's promise is about 4% low.
 - The planner takes the dip of a lost rack [for noise](a-rack-and-the-steady-band.md#the-overshoot), so a second loss deepens its aim by about 1.5%. For some seconds it also overstates power, and we do not know why.
 - A site that packs more loosely than forecast [learns that only in a cut](learning-the-floor.md), so its first offer is too high. That was about 10% on noisy separate machines, where the loop has not run. On quieter ones the offer was virtual time's.
 - A host that stalls with little warning [still has an answer run twice](a-stalling-gate.md#what-is-left): 2 of 4.5 million did on quiet hosts.
