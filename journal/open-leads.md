@@ -48,7 +48,6 @@
 - A router's [misses in overload](bearing-overload.md#what-stands-in-the-way) show only in `bench/relay --sweep`.
 - `TestUnreadRefusalsAreBoundedOnAConnectionWithACredential` hangs in about half of its runs under `-race`, which CI does not give it.
 - No test injects a panic into a running gate. The parsing of metrics, of proofs' replies and of a worker's handover is not contained.
-- `e2e/testdata/releases/0.8.0.tar.gz` and the ledger's `format-8` fixture were written before the release, and must be written again for it.
 
 ## Left by the fixes of 0.7.0, with no test
 
