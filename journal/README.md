@@ -27,6 +27,8 @@ To learn the design, read [job-and-target](job-and-target.md), [open-set](open-s
 - [placement-on-separate-machines](placement-on-separate-machines.md): a unit at full size and three sites with that search, and where the time goes now.
 - [a-congested-router](a-congested-router.md): how a router tells its own slow path from an island.
 - [a-stalling-gate](a-stalling-gate.md): why answers ran twice on hosts that stall, and a gate that asks for patience.
+- [a-flood-of-pings](a-flood-of-pings.md): how one stall made a router fill its own path for good, and pings that are earned.
+- [what-a-node-costs](what-a-node-costs.md): the profiles behind five missed goals of speed, and what stands in the way.
 - [contexts-beside-lanes](contexts-beside-lanes.md): why a busy site offered too much, and why a small one cut less deeply than 0.7.0.
 - [learning-the-floor](learning-the-floor.md): learning in a cut how tightly a site really packs.
 - [status-from-the-forecast](status-from-the-forecast.md): one forecast for status, and why one wrong run in 100 is out of reach.
@@ -252,7 +254,7 @@ To learn the design, read [job-and-target](job-and-target.md), [open-set](open-s
 - [measured](measured.md): 0.3.0 against earlier versions, run by run.
 - [versions-compared](versions-compared.md): 0.4.0 against 0.3.0 and the first version, on real processes.
 - [earlier-figures](earlier-figures.md): what the manual said of earlier versions.
-- [earlier-performance](earlier-performance.md): 0.5.0's page on performance, with the runs on 772 and 40 machines.
+- [earlier-performance](earlier-performance.md): 0.5.0's page on performance, with the runs on 772 and 40 machines, and 0.6.0's relay cost.
 - [what-can-be-deleted](what-can-be-deleted.md): the search for dead and repeated code, and why longer detours and renewal through them stay.
 - [separate-machines](separate-machines.md): all of Larkspur on many hosts.
 

@@ -187,7 +187,7 @@ The goal was a drill of 64 small sites for ten times the CPU of 8. **It takes 25
 
 Two costs were cubic. A granter scanned every claim's grants at each ask, and status worked out every lease's share for each peer. Both are gone, and golden runs are unchanged.
 What is left is 4,032 pairs of sites, 72 times as many, at about 45 ms each. Answering asks is 29% of the drill, planning for peers 10%, and routers' pings and censuses 9%; no function has over 4% by itself.
-Remembering `Lendable` and `GuestRoom` for one plan would save up to 17%. Ten times needs fewer exchanges: a site that neither uses nor needs a peer could ask it once a second, not four times, or lease from only its nearest dozen.
+Remembering `Lendable` and `GuestRoom` for one plan would save up to 17%. Ten times needs fewer exchanges: a site that neither uses nor needs a peer could ask it once a second, not four times, or lease from only its nearest dozen. [A later profile](what-a-node-costs.md#many-sites) says the same.
 
 ## The key table
 

@@ -77,3 +77,14 @@ Two later runs of the unit had 1 and 0 second runs, and one of Larkspur had 1. T
 - **A router's own host,** with echoes of 1.6 s. It moved one answer, and its routers caused 32 of that run's 34 refusals.
 - **A gate with under three busy links** never marks itself. Most of [a campus's](a-campus-on-separate-machines.md) are such, and 9 second runs there were on stalled gate hosts.
 - **The first spell** of a router's queue still refuses what it has kept too long.
+
+## The refusals that remain
+
+Three runs with these mends refused 54 requests beside room. We read the code for each cause, and changed neither rule.
+
+- **48 had been kept too long.** A request lies unread while its router's host stalls. The router then measures a queue, and turns it away. The next router finds that not even an empty instance could be on time, and refuses it.
+  A short prompt has only about 0.35 s to spare, so the stall has already decided that it cannot be served on time. The choice is between a refusal and a late answer, and the promise is that an accepted request is on time.
+  A client that sent a second copy after 0.2 s would avoid both, but with no event id a private key cannot name its run, so that could run twice.
+- **Five met a full backlog** at the busiest routers. A router gives waiting work a quarter of its open files, which was 5,000 on those hosts, and a client asks three routers. Asking all 40 would multiply the load once all are full.
+
+What we could mend is the spell's length: after a stall of 0.6 s, [a router's own pings](a-flood-of-pings.md) could keep its queue standing.

@@ -53,6 +53,10 @@ No request failed, and none was late below 12,000. The sweep that missed was slo
 Nothing was changed for these figures: the earlier ones were mostly the busy host's. A refusal costs about 65 µs here and an answer 250, so the router is at the roofline below, and only a cheaper refusal would gain more.
 A turn of 400 KB took 4.0 to 4.2 ms of CPU in the same runs, against 0.7.0's 5.0 to 5.7.
 
+[The release's sweeps](../docs/performance.md#at-a-routers-limits) add long prompts, nginx and HAProxy, with two sweeps side by side on such a host. 0.7.0 carried about 3,000 short requests there, and once 4,000, and 300 long ones.
+Against 3,000, the goals are met in all twelve sweeps. Against that one 4,000, HTTP/1.1 gave 67 to 78% at 5,000 a second, and 62 to 74% at 6,000, which is twice what the router carries.
+On HTTP/1.1 the router also refused a fifth to a quarter as the load rose to 3,000, where 0.7.0 answered nearly all in two sweeps of three. We did not trace that; handshakes wait their turn in such a step.
+
 ## The roofline
 
 If a refusal costs a share r of an answer, a router offered x times its capacity can answer (1 − rx) / (1 − r) of it. Both goals need r under about 0.3. So a cheaper answer makes them harder, unless refusals get cheaper too.
@@ -133,4 +137,3 @@ A fixed budget of CPU was not built. It cannot see a core that others take, as [
   With no limit on connections, a cold start at 10,000 a second filled the load's own cores. The router then answered almost nobody for 6 s, and 91 requests a second failed in one step, probably as the lobby closed connections that still waited.
 - **Some requests are still parsed before they are refused:** those with a caller's own idempotency key, and those that may wait. Priorities do not order those refusals.
 - Refusals by the headers have no class or lengths in the request log.
-- Long prompts, nginx and HAProxy need repeating on an idle host.

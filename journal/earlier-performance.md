@@ -1,4 +1,4 @@
-# Performance up to 0.5.0
+# Performance up to 0.6.0
 
 This was [the manual's page](../docs/performance.md) until 0.6.0, which keeps only the figures that are still current.
 
@@ -167,3 +167,36 @@ This is the time from a fault until a follower has acknowledged the next command
 | Stopped, and hands over | 0.03 s | 0.06 s | 0.08 s |
 | Killed | 0.24 s | 0.30 s | 0.34 s |
 | Paused | 0.28 s | 0.28 s | 0.33 s |
+
+## Relay cost in 0.6.0
+
+Figures are medians and ranges of five alternating runs on four cores. Bold marks misses. They are of 0.6.0, and [0.7.0 takes a little more CPU](cost-of-the-fixes-of-0.7.md#the-relay-path).
+
+| CPU for a request, ms | Machines, requests a second | nginx 1.22.1 | 0.5.0 | Ebbgate |
+|---|---|---|---|---|
+| `stream`: 500 tokens on HTTP/1.1 | 25, 69 | 14.6 (12.1–15.5) | 11.1 (9.4–11.7) | 10.9 (9.9–11.9) |
+| The same on HTTP/2 | 25, 69 | 12.5 (11.6–12.8) | 10.3 (10.0–12.9) | 14.0 (13.2–15.1) |
+| `whole`: 500 tokens, not streamed | 25, 69 | 0.4 (0.3–0.4) | 6.1 (5.6–6.3) | 5.3 (5.0–5.9) |
+| `short`: 4 tokens, not streamed | 8, 500 | 0.16 (0.14–0.17) | 1.73 (1.61–1.88) | **1.11** (1.03–1.39) |
+| Eight cores, three runs | 8, 2,500 | 0.14 (0.12–0.15) | 1.60 (1.58–1.86) | **0.83** (0.75–1.07) |
+| `embeddings`: 1,024 dimensions | 8, 500 | 0.26 (0.22–0.27) | 1.76 (1.67–1.93) | **1.19** (1.11–1.28) |
+| Eight cores, three runs | 8, 2,500 | 0.19 (0.18–0.22) | 1.50 (1.47–1.75) | **0.97** (0.83–1.03) |
+| `embeddings+batch`: 64 texts | 8, 30 | 4.4 (4.3–4.6) | 29.2 (28.4–32.7) | **12.5** (11.6–13.2) |
+
+The goals are nginx's CPU for streams on HTTP/1.1, and a third of 0.5.0's from `short` down. Streams are cheap because gates [join tokens](../docs/requests.md) into fewer writes.
+On a contended 32-core host, with 100 machines and 275 requests a second, they took 0.93, **1.10** and **1.14** times nginx's CPU.
+
+The first token of a short prompt takes 2.1 ms, against 1.0 through nginx. A caller's key adds about 0.7 ms of CPU, mostly at the controller.
+A prompt of 400 KB takes 1.9 ms (1.6–2.0) with no relay; the goal is to add under 5. Three runs had `--machines 8 --rate 30 --tokens 10`.
+
+| Median first token at 400 KB, ms | nginx | 0.5.0 | Ebbgate |
+|---|---|---|---|
+| `agent`: chat | 2.9 (2.4–2.9) | 10.8 (10.2–11.9) | **7.6** (6.7–7.8) |
+| The same on HTTP/2 | | | **7.2** (6.6–9.9) |
+| `agent+keyed` | | | **8.6** (8.5–9.2) |
+| `agent+completions` | | 27.5 (22.1–28.3) | 6.7 (5.8–7.1) |
+| `agent+messages` | | 14.1 (10.8–15.3) | **8.3** (8.3–9.8) |
+| `agent+responses` | | | **9.3** (8.4–9.4) |
+| `agent+prefill` | | | **14.5** (12.6–14.8) |
+
+On a faster host chat added 3.5 ms; only `agent+prefill` missed.

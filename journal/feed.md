@@ -3,7 +3,7 @@
 ## The problem
 
 A thousand gates and forty routers each need a plan five times a second, and the planner needs all their reports. The cut has 10 s, and a leader that dies
-just after acknowledging may cost only 1.5 s of that. The design must also hold at ten times the size. Current figures are in [docs/performance.md](../docs/performance.md#ten-times-larkspur);
+just after acknowledging may cost only 1.5 s of that. The design must also hold at ten times the size. Current figures are in [docs/campus.md](../docs/campus.md#measured);
 those here were taken while building, on a shared 32-core machine.
 
 ## State, not messages

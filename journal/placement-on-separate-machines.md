@@ -16,6 +16,7 @@ One machine cannot answer these. A unit at full size takes over 200 cores, and i
 8. Why do a few answers run twice? The earlier records could not tell, so these builds also logged each failed run's gate and cause. [They were stalls.](a-stalling-gate.md)
 9. Do 12,000 real gates join, serve a unit's traffic, and hold a cut through a change of leader? Their processes alone need about 200 cores. [That has its own entry.](a-campus-on-separate-machines.md)
 10. With the mends for stalls, and an offer that allows for loose packing, do the unit's second runs end, and do its searches meet their goals?
+11. On the release's code, does a unit of agents with a shared tier hold 90% of its offer, when its contexts are loaded across a real network? And do the unit and Larkspur now keep every promise, with [pings paced](a-flood-of-pings.md)?
 
 A rehearsal at a twentieth of the size comes first, so that the large run is not spent on a fault of the drill.
 
@@ -223,5 +224,5 @@ The second gave each of those routers a machine, and had the mends above:
 
 1. Whether a cut can stay steady through a rack. [Not on this traffic.](a-rack-and-the-steady-band.md)
 2. The unit at 15,700 requests a second again, on quiet hosts and with the mends for stalls, and the three sites with the final code.
-3. Whether a router's pings and dials should be paced, since [six on one host flooded it](a-campus-on-separate-machines.md#what-else-the-first-run-showed).
+3. Whether a request that a stalled router has kept too long should be [served late](a-stalling-gate.md#the-refusals-that-remain), and not refused.
 4. Why 6 and 15 requests were late with no stall seen. Those that the scorer lists were small ones, by at most 0.15 s.
