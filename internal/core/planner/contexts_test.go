@@ -130,7 +130,9 @@ func TestTheBurstsOfLongContextsAreKeptApartFromOtherPrompts(t *testing.T) {
 	withPeer.SetPeers(fleet.Location{Site: "here"}, []fleet.Location{{Site: "there"}})
 	withPeer.Restore(0, memory)
 	withPeer.describePeers(0)
-	knownbug.Expect(t, "X10810", func(t knownbug.T) { assert.Positive(t, pool.Flows[0].ContextsVariance, "a site with peers needs no room for them either") })
+	knownbug.Expect(t, "X10810", func(t knownbug.T) {
+		assert.Positive(t, pool.Flows[0].ContextsVariance, "a site with peers needs no room for them either")
+	})
 
 	memory.Traffic.Bursts[0].Rest = unevenness{}
 	_, share = restOf(memory)
