@@ -36,6 +36,8 @@ To learn the design, read [job-and-target](job-and-target.md), [open-set](open-s
 - [one-price-for-a-context](one-price-for-a-context.md): how long contexts are placed, and the cuts with a tier, with none and with peers.
 - [real-tiers](real-tiers.md): two stores on real vLLM, agents' goodput beside HAProxy, and a tier that slows.
 - [gathering-agents](gathering-agents.md): where an agents' cut spends its time, turns that gather between cuts, and the hard holds.
+- [the-offer-of-a-site-of-agents](the-offer-of-a-site-of-agents.md): a wrong model of the rival's tail, why the offer is under hindsight, and heavier holds beside their floors.
+- [jams-on-a-tiers-links](jams-on-a-tiers-links.md): how a jam is told from a slow tier, and how long a queue a load allows for.
 - [resting-machines](resting-machines.md): what makes a rest safe, the reserve, and why the day's goal is missed.
 - [mending-rest](mending-rest.md): what a check found in rest, why large sites never rested, and the dip beside a cache tier.
 - [power-hook](power-hook.md): where the times to wake are kept, and the hook's rules.

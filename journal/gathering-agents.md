@@ -3,6 +3,8 @@
 All figures are from virtual time, on simulated accelerators and a simulated shared tier, in kW or instances for a whole unit. The traffic is that of [one price for a context](one-price-for-a-context.md), with a herd of 200 agents about every four minutes.
 `go run ./bench/agents -where -hold 360 SCENARIO` prints the tables. The variants that were tried are environment variables at `e8a732cb`.
 
+[A later entry](the-offer-of-a-site-of-agents.md) has the present figures, and [another](jams-on-a-tiers-links.md) mends the prompts that started twice.
+
 **The goals were not reached, and the depth went down.** Part of the old depth was a padded baseline, and part was spent on fewer late turns. [The result](#result) has each share.
 
 ## Where the time and the power go

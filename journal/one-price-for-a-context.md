@@ -14,7 +14,7 @@ On three seeds it offered 0 to 24 kW of about 6,870, and about 200 would have be
 
 ## The product
 
-[A later entry](gathering-agents.md) has the present figures, and shows that those with a tier here rest on a baseline that was 1% too high. These are on seeds 11 to 16, which the trial did not use, at `99bdfc48`. Beside the goals, in kW for a unit:
+[A later entry](gathering-agents.md) shows that those with a tier here rest on a baseline that was 1% too high. These are on seeds 11 to 16, which the trial did not use, at `99bdfc48`. Beside the goals, in kW for a unit:
 
 | On offer / firm / at 60 s / from 300 s | Goal | At full size, one seed | The mean at 0.3 |
 |---|---|---|---|
