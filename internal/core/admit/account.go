@@ -74,8 +74,6 @@ type Proposal struct {
 	Stalled bool `cbor:",omitempty"`
 	// Further is set once it has asked its first few last resorts. Those keep their slack for it, so this instance need not.
 	Further bool `cbor:",omitempty"`
-	// SavesSlack is set for a long context that will ask again, at the one instance that should take no other work meanwhile.
-	SavesSlack bool `cbor:",omitempty"`
 	// InheritShare is how much of one instance's work each of the pool's others must take over when its largest machine fails.
 	// InheritRank spreads the pool's instances evenly from 0 to 1.
 	InheritShare, InheritRank float32
@@ -100,7 +98,7 @@ type Account struct {
 	lockstep *lockstep
 	memory   memory
 	foreign  foreignLoad
-	// A recovery or a long context that found no room anywhere shuts out new work until yieldUntilS, except what a roomy instance is the last resort for.
+	// A recovery that found no room anywhere shuts out new work until yieldUntilS, except what a roomy instance is the last resort for.
 	// A stalled one that lacks only slack shuts out that too, until shutUntilS. Each new answer starts with too little for a long context.
 	yieldUntilS, shutUntilS float64
 	yieldFor                fleet.Refusal
@@ -278,9 +276,6 @@ func (a *Account) noteRefusal(nowS float64, proposal *Proposal, refused *Ticket,
 		if refused.stalled && !proposal.Further && refusal == fleet.RefusedPrefill && a.firstShare(refused) > 1 {
 			a.shutUntilS = a.yieldUntilS
 		}
-	}
-	if proposal.SavesSlack && refusal == fleet.RefusedPrefill && float64(a.Load()) <= roomyShare*float64(plan.FullLoad) {
-		a.yieldUntilS, a.yieldFor = nowS+yieldS, refusal
 	}
 	if proposal.Tenant.Rank == 0 && (refusal == fleet.RefusedPrefill || refusal == fleet.RefusedMemory) {
 		a.starved.note(nowS, refused.owed.tokens)

@@ -37,13 +37,3 @@ func TestNewAnswersDoNotKeepAStalledOneFromTheSlackThatItNeeds(t *testing.T) {
 		assert.Equal(t, refusal, r.refusal(short))
 	}
 }
-
-func TestAnInstanceThatSavesSlackForALongContextTakesOnlyLastResortsMeanwhile(t *testing.T) {
-	for saves, refusal := range map[bool]fleet.Refusal{false: fleet.Admitted, true: fleet.RefusedPrefill} {
-		r, short := newRig(plan.Open, 500), admit.Proposal{PromptTokens: 50}
-		require.Equal(t, fleet.Admitted, r.start(short, 1))
-		require.Equal(t, fleet.RefusedPrefill, r.refusal(admit.Proposal{PromptTokens: 50_000, LastResort: true, SavesSlack: saves}))
-		assert.Equal(t, refusal, r.refusal(short))
-		assert.Equal(t, fleet.Admitted, r.refusal(admit.Proposal{PromptTokens: 50, LastResort: true}))
-	}
-}

@@ -84,12 +84,6 @@ func (s *Search) lastResort(nowS float64) *instance {
 	return nil
 }
 
-// awaitsSlackAt reports whether an instance should save slack for the request. Each new answer starts with too little for a long context,
-// so a pool whose every instance gets a few never has any. One instance is enough, and the emptiest stays so as it saves.
-func (s *Search) awaitsSlackAt(nowS float64, i *instance) bool {
-	return s.context.keep && s.request.Patient && !s.request.takesSpareRoom() && i == s.placer.emptiestOf(nowS, s.pool)[0]
-}
-
 // roomyInFull scans the order fullScanned instances at a time. All routers fill the emptiest first, so room may be left further down.
 // A stretch with none counts as a proposal, which keeps the cost fixed.
 func (s *Search) roomyInFull(nowS float64, order []*instance) *instance {

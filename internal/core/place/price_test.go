@@ -1,7 +1,6 @@
 package place
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -145,15 +144,5 @@ func TestAnOldLeadersKeepersAreOpen(t *testing.T) {
 		placer, _ := cachingSite(role)
 		assert.Len(t, placer.lanesOf(nowS, placer.poolNamed(fleet.Large)).byRole[plan.Open], 50)
 		assert.True(t, first(t, placer, turn(contextTokens)).Home)
-	}
-}
-
-func TestOnlyOneInstanceSavesSlackForAContextThatWillAskAgain(t *testing.T) {
-	for patient, want := range map[bool]int{true: 1, false: 0} {
-		placer, _ := pricedSite(plan.Prices{ContextsOnly: true}, nil)
-		turn := knownTurn()
-		turn.Found, turn.Patient = prefix.Found{}, patient
-		proposals, _ := exhaust(placer, turn, fleet.RefusedPrefill)
-		assert.Len(t, slices.DeleteFunc(proposals, func(c Candidate) bool { return !c.SavesSlack }), want)
 	}
 }

@@ -93,8 +93,6 @@ type Candidate struct {
 	LastResort bool
 	// Further says that it is a last resort after the first few, which are drawn from the emptiest instances.
 	Further bool
-	// SavesSlack asks the instance, if it cannot read the prompt yet, to take no other work until the request's next search.
-	SavesSlack bool
 	// Avoided says that its gate failed a moment ago.
 	Avoided bool
 	// EndsRound says that no other should be asked with it. It seems empty, so it is likely to accept. Spare reservations on the empty
@@ -336,7 +334,6 @@ func (s *Search) offer(nowS float64, chosen *instance, from source) Candidate {
 	if s.request.Guest {
 		candidate.Overloaded = nowS < s.pool.overloadedUntilS-overloadedS+noGuestsS
 	}
-	candidate.SavesSlack = from == fromLastResort && !candidate.Overloaded && s.awaitsSlackAt(nowS, chosen)
 	s.foreseeDecline(nowS, chosen, &candidate)
 	s.takeRoom(nowS, chosen)
 	return candidate

@@ -89,7 +89,7 @@ func (s *Search) send(a *ask) {
 		proposal.Only = &wire.Model{Pool: listed.Pool, Name: listed.Model, Revision: listed.RevisionFor(proposal.Adapter)}
 	}
 	proposal.Overflow, proposal.LastResort = candidate.Overflow, candidate.LastResort
-	proposal.Solo, proposal.Keep, proposal.SavesSlack = candidate.Solo, candidate.Keep, candidate.SavesSlack
+	proposal.Solo, proposal.Keep = candidate.Solo, candidate.Keep
 	proposal.Home, proposal.Grouped, proposal.Passage = candidate.Home, candidate.Grouped, candidate.Passage
 	proposal.Expect, proposal.Earlier = candidate.Expect, j.Cached.Read.In(candidate.Member.Instances[candidate.Index].Pool)
 	proposal.Overloaded = candidate.Overloaded || proposal.Recovery && s.wants.FoundNoRoom
