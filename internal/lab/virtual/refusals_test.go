@@ -109,6 +109,10 @@ func TestAgentsThatStartTogetherAreServedByAPoolWithRoom(t *testing.T) {
 	expectBreach(t, "T3", "agents-start", func(r *score.Report) float64 { return float64(r.Requests.Refused) }, 0)
 }
 
+func TestASmallPoolWithShortAnswersEverywhereFindsSlackForAgents(t *testing.T) {
+	expectBreach(t, "T3", "agents-beside-lanes", func(r *score.Report) float64 { return float64(r.Requests.Refused) }, 0)
+}
+
 // On these seeds the first wave of answers has a lull in its ends about 12 s in.
 func TestALullInANewKindsEndsIsNotTakenForLongerAnswers(t *testing.T) {
 	t.Parallel()

@@ -20,11 +20,14 @@ import (
 var knownFleetViolations = map[string]map[score.Kind]int{
 	"called-site-cut-off.yaml":  {score.UnavoidableGap: 10, score.Late: 10, score.Dishonest: 2},
 	"receiver-loses-power.yaml": {score.UnavoidableGap: 30, score.Late: 20},
-	"cut-off-in-a-hold.yaml":    {score.UnavoidableGap: 10},
-	"some-links-lost.yaml":      {score.UnavoidableGap: 10},
+	"cut-off-in-a-hold.yaml":    {score.UnavoidableGap: 3},
+	"some-links-lost.yaml":      {score.UnavoidableGap: 3},
 	// The scorer calls a gap unavoidable only if the fault names the engine's side, so the other side's long contexts count as late.
-	"site-is-split.yaml": {score.UnavoidableGap: 10, score.Late: 5},
+	"site-is-split.yaml": {score.UnavoidableGap: 3, score.Late: 2},
 }
+
+// mostOverS bounds by how much such a gap outlasts its reading. The goal is 0.5 s, but one silent link is borne for 0.7.
+var mostOverS = map[string]float64{"cut-off-in-a-hold.yaml": 0.75, "some-links-lost.yaml": 1.2, "site-is-split.yaml": 1.2}
 
 // fleetViolationRates are how often some of those scenarios have any.
 var fleetViolationRates = map[string]knownbug.Rate{
@@ -51,6 +54,9 @@ func TestEveryShippedFaultInAFleetKeepsEveryPromise(t *testing.T) {
 			report := playFleet(t, scaled(t, path), "", virtual.Options{NoHistory: true})
 			for _, found := range report.Violations {
 				assert.LessOrEqual(t, found.Count, knownFleetViolations[name][found.Kind], found)
+			}
+			if boundS, bounded := mostOverS[name]; bounded {
+				assert.LessOrEqual(t, report.Sites[0].Report.Moves.WorstOverS, boundS)
 			}
 			assert.Empty(t, overstatements(&score.Report{Violations: slices.Clone(report.Violations)}))
 		})
