@@ -39,6 +39,7 @@ To learn the design, read [job-and-target](job-and-target.md), [open-set](open-s
 - [the-offer-of-a-site-of-agents](the-offer-of-a-site-of-agents.md): a wrong model of the rival's tail, why the offer is under hindsight, and heavier holds beside their floors.
 - [jams-on-a-tiers-links](jams-on-a-tiers-links.md): how a jam is told from a slow tier, and how long a queue a load allows for.
 - [resting-machines](resting-machines.md): what makes a rest safe, the reserve, and why the day's goal is missed.
+- [coming-home-to-a-resting-site](coming-home-to-a-resting-site.md): what a larger reserve would buy when all peers are lost, and why short contexts then go first.
 - [mending-rest](mending-rest.md): what a check found in rest, why large sites never rested, and the dip beside a cache tier.
 - [power-hook](power-hook.md): where the times to wake are kept, and the hook's rules.
 - [a-days-ceilings](a-days-ceilings.md): one ledger entry for many ceilings, and ceilings beside rests.

@@ -24,7 +24,8 @@
 - The planner takes the dip of a lost rack [for noise](a-rack-and-the-steady-band.md#the-overshoot), so a second loss deepens its aim by about 1.5%. For some seconds it also overstates power, and we do not know why.
 - A site that packs more loosely than forecast [learns that only in a cut](learning-the-floor.md), so its first offer is too high. That was about 10% on noisy separate machines, where the loop has not run. On quieter ones the offer was virtual time's.
 - A host that stalls with little warning [still has an answer run twice](a-stalling-gate.md#what-is-left): 2 of 4.5 million did on quiet hosts.
-- Since prices came in, the pin of `fleet-with-faults` has had needless waits at `east-1`, and mostly a few refusals at `west-1`. It had neither in 0.7.0.
+- A small pool refuses more agents' turns than in 0.7.0. [A mend is written](riding-through-faults.md#a-regression-in-the-golden-fleet), and waits for a fault of status that it brings out.
+- A receiver can start a long prompt of its own again [just after it loses its guests' site](riding-through-faults.md#the-later-runs).
 - Machines that wake to pad a baseline are not caught ahead of a ceiling, within 30 minutes of another cut, or beside any fault.
 - Under a site's ramp, the scorer lengthens a release by the cut that was asked, and not the one that was made. So after a cut beyond reach, it excuses waits for too long.
 - An area with one site has its missed steps left uncounted if that site has a miss of the same kind, even at another step. The run still fails.

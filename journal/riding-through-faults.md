@@ -27,7 +27,7 @@ So no placement keeps 80% through the first seconds of a split, or 90% at the si
 Nothing physical keeps the instances awake afterwards. Answers that outlast 30 s are 30% of those tokens, and fit on 400 instances, where the site alone needs 1,040. Those that outlast two minutes are 5%, and fit on 75.
 
 With [rest](resting-machines.md), the awake instances are 1.1 times what the site's own work needs, which is 60% of them. They can read 2,500 s within the gap, against 3,300 and the new work.
-**A site cannot both rest that deeply and take all its work back on time.** That is the largest miss that is left.
+**A site cannot both rest that deeply and take all its work back on time.** That is the largest miss that is left, and has [its own entry](coming-home-to-a-resting-site.md).
 
 ## Answers that come home
 
@@ -68,7 +68,9 @@ A lost site's clients all go to the nearest sites, which read what they could an
 
 On short contexts the second rule passed on nearly everything, and the one site that had room then refused 23 of its own requests. It also sent work away from sites that could easily have read it.
 Letting a site in a cut pass them on was measured only on short contexts, where it changed nothing but the noise, and that failed a test of status by chance. So it was left out.
-What still passes the limit is probably the long contexts, which have no time to travel, and the lost site's new requests, for which packing takes some seconds to make room.
+What still passes the limit is the reading. At a twentieth of the size, the nearest receiver was 27, 20 and 2 kW over it for three seconds, and under it from the fourth.
+Steering lower afterwards would not help, since the worst 10 s can be those that end with the reading. Only a standing margin would, and 2% of a limit is two thirds of the room that guests have. It was not built.
+The area dips because its sites read the answers that they had there, while the lost site's neighbours turn guests away for 3 s. Guests that are already running cannot be sent back, so they can still displace a receiver's own requests.
 
 ## No controller
 
@@ -80,7 +82,9 @@ What still passes the limit is probably the long contexts, which have no time to
 
 The schedule says how much leaves at each stage, and only for as long as work has been leaving without a break. A granter of 0.7.0 declines, and the request runs at home.
 Nobody trims the cut, so it ran 6 to 11% deep. A receiver with no controller still takes no guests, since nobody would watch its limit. The others took up its share, with a least cut of 98%.
-A lease is lost if its granter changes its leader meanwhile. The last asks could go in the handover, which was not built.
+A granter's leader hands on the last ask of each peer that is sending, with what it granted. Its successor renews that much, as it would on the holder's word. A stand-in renews nothing.
+At first the successor waited until the old grants had lapsed, and took guests uncounted meanwhile. The cut held, but status showed no grant for 5 s, and the scorer found the lease passed.
+A lease is still lost if all of its granter's controllers restart too.
 
 ## A split
 
@@ -106,7 +110,8 @@ It is now relied on for 80%. The area then runs up to 12% deep for as long as th
 ## At a fifth of the size
 
 [The results](../docs/results.md#a-fleet-through-faults) are from seeds 1 to 5, or the first of those. Only seed 1 had been used before, at a twentieth. Each row was run on the commit that last changed its mechanism, and other work on the planner came in between.
-The goal was five seeds of every fault, with and without rest. A run takes 7 to 25 CPU-minutes, and there was time for 25 of those 60.
+The goal was five seeds of every fault, with and without rest. A run takes 7 to 35 CPU-minutes and up to 6 GB, and 31 of those 60 cases have been run.
+The table is of the first 25, and [the later ones](#the-later-runs) were worse in some ways.
 
 | Goal | Measured | What stands in the way |
 |---|---|---|
@@ -118,3 +123,40 @@ The goal was five seeds of every fault, with and without rest. A run takes 7 to 
 | A split: 80%, and whole 15 s after it | Under 80% for 2 or 3 s, and whole in time. With rest, over 80% but not whole | The reading itself. With rest it was not traced |
 | Nobody refused beside room | Met without rest, but for one request in three losses of power, in which guests also displaced 8. With rest, 2,400 to 2,800 when cut off | The scorer counts machines that are off as room. A site would have to rest almost none |
 | No gap over 3 s unless unavoidable, and then by at most 0.5 s | Missed: the worst in a run is from 0 to 8 s over. A loss of power left 14 to 17 others late, and a split 1 to 5 | Noticing takes 0.4 s at best, and clients take 0.9. In a split the scorer calls no gap unavoidable if the fault names the router's side |
+
+### The later runs
+
+To save time, each of these had its faults in turn, 90 to 120 s apart. Two sites were called, with five units of receivers. "Before" is the commit "List the packages to vet before npm runs, and mend a test's lint", and "after" is "Bring short contexts home first when a resting site cannot read all in time".
+Both had the trial of saving slack, below.
+
+| | With rest, seed 1, before | With rest, seed 2, after | No rest, seed 4, after |
+|---|---|---|---|
+| One site loses its largest receiver: the area's least second | 89% | 93% | 89% |
+| A receiver loses power: least second, and seconds under 90% | 75%, 16 | 77%, 14 | 82%, 3 |
+| The nearest receiver, of its limit | 101.5% | 102.5% | 102.1% |
+| Refusals there beside room, and behind guests | 1, 0 | 64, 299 | 111, 52 |
+| The site that took the call is cut off: the area after 10 s | 85% | 89% | |
+
+A resting site is already near its deepest, so it has little with which to make up for another.
+Twice in these runs and those of [a resting site](coming-home-to-a-resting-site.md), a receiver started one of its own long prompts again, 1.2 s after it lost the link to its guests' site. Its gate probably took the pause for a miss of the cache. That was not traced.
+
+## A regression in the golden fleet
+
+Since [prices](one-price-for-a-context.md), `fleet-with-faults` had needless waits at `east-1` and refusals at `west-1`. Neither was chance, and they had different causes. These are ten seeds at the pinned size, where those sites have 11 and 21 large instances.
+
+| | Seeds with needless waits at `east-1` | Refused at `west-1` |
+|---|---|---|
+| 0.7.0 | 1 | 1 |
+| With prices | 9 | 47 |
+| **The fewest instances keep no room for bursts of long contexts** | **2** | **40** |
+| That, and the emptiest instance saves slack for a context that found none | 4 | 11 |
+| The same, once the context has waited for two fifths of its patience | 2 | 24 |
+
+At five times the size there were no needless waits on four seeds, and `west-1` refused three requests in all.
+
+The waits came from the forecast. It wanted 9 of 11 instances for work that fitted on 5, so a limit that was 7% away pulled levers.
+The refusals are agents' turns of 30,000 tokens or more, about one in twelve. Every instance has a few short answers, and the youngest cannot wait for such a prompt. In 0.7.0 those turns had keepers.
+Saving slack on the instance that would be busy longest gained almost nothing: 23 refusals for 26, on a single site where the emptiest gave 13 and 0.7.0 had 7.
+
+Saving on the emptiest is the mend, but **it was left out.** It changes the course of every small run with agents, and with it `TestLongContextsComeBackToTheCachesThatTheyLeft` had a promise for 30 s that was 10% too high.
+That is probably a weakness of status which another course only brought out, but it was not traced. The commit "Trial: the emptiest instance saves slack for a long context that found none" has the change and its tests.
