@@ -74,7 +74,6 @@ type Proposal struct {
 	Stalled bool `cbor:",omitempty"`
 	// Further is set once it has asked its first few last resorts. Those keep their slack for it, so this instance need not.
 	Further bool `cbor:",omitempty"`
-	InSurge bool `cbor:",omitempty"`
 	// InheritShare is how much of one instance's work each of the pool's others must take over when its largest machine fails.
 	// InheritRank spreads the pool's instances evenly from 0 to 1.
 	InheritShare, InheritRank float32

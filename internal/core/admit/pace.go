@@ -91,9 +91,6 @@ func (p pace) slackS(nowS float64, added prefill, recovery bool) float64 {
 	later, slackS := added, math.Inf(1)
 	for _, t := range slices.Backward(a.tickets) {
 		steps, dueS := allSteps, t.nextDueS()
-		if nowS >= t.graceFromS {
-			dueS += float64(t.graceS)
-		}
 		if t.stage != decoding {
 			// The stall has its prompt at its longest, and its deadline at its shortest. It cannot be both.
 			dueS += p.earnedS(t)

@@ -55,8 +55,6 @@ type Ticket struct {
 	// toldTokens is its length when its growth was last reported.
 	toldTokens           int32
 	firstDueS, perTokenS float64
-	graceS               float32
-	graceFromS           float64
 	firstS, lastS        float64
 	// firstStep is the observer's count of steps at its first token.
 	firstStep float64
@@ -138,12 +136,6 @@ func (a *Account) newTicket(nowS float64, proposal *Proposal, class fleet.ClassI
 		rank: rank, reuse: a.lookUp(nowS, proposal, rank), returnedTokens: narrow(int(expect.ReturnedTokens)),
 		doubtful: a.unforeseen.doubtful(nowS, proposal), media: proposal.Media, batch: proposal.Batch, tenant: proposal.Tenant,
 		inheritShare: proposal.InheritShare, inheritRank: proposal.InheritRank, peers: proposal.Peers,
-	}
-	if proposal.InSurge || proposal.Stalled {
-		t.graceS = fleet.RecoveryGapS
-		if !proposal.Stalled {
-			t.graceFromS = nowS + 2.3
-		}
 	}
 	if proposal.MaxTokens > 0 {
 		t.maxTokens = t.resumedAt + narrow(proposal.MaxTokens)

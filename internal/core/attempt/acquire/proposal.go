@@ -95,7 +95,6 @@ func (s *Search) send(a *ask) {
 	proposal.Overloaded = candidate.Overloaded || proposal.Recovery && s.wants.FoundNoRoom
 	proposal.Stalled = proposal.Recovery && (s.wants.Evicted || j.TokenlessS() > fleet.RecoveryGapS)
 	proposal.Further = proposal.Stalled && (candidate.Further || s.wants.InSurge) // the other answers would take any slack that was kept
-	proposal.InSurge = s.wants.InSurge
 	proposal.Peers = j.Site.Overdue.OfPeers(j.NowS, candidate)
 	proposal.PlanVersion = j.Site.Plan().Version()
 	proposal.Packed = j.Packs() || proposal.Recovery && j.IsGuest() // a guest has only one search, so it cannot be choosy
