@@ -154,7 +154,7 @@ Since [prices](one-price-for-a-context.md), `fleet-with-faults` had needless wai
 
 At five times the size there were no needless waits on four seeds, and `west-1` refused three requests in all.
 
-The waits came from the forecast. It wanted 9 of 11 instances for work that fitted on 5, so a limit that was 7% away pulled levers.
+The waits came from the forecast. It wanted 9 of 11 instances, where it wanted 5 while the pool was priced. So a limit that was 7% away pulled levers.
 The refusals are agents' turns of 30,000 tokens or more, about one in twelve. Every instance has a few short answers, and the youngest cannot wait for such a prompt. In 0.7.0 those turns had keepers.
 Saving slack on the instance that would be busy longest gained almost nothing: 23 refusals for 26, on a single site where the emptiest gave 13 and 0.7.0 had 7.
 
