@@ -147,16 +147,17 @@ Since [prices](one-price-for-a-context.md), `fleet-with-faults` had needless wai
 | | Seeds with needless waits at `east-1` | Refused at `west-1` |
 |---|---|---|
 | 0.7.0 | 1 | 1 |
-| With prices | 9 | 47 |
-| **The fewest instances keep no room for bursts of long contexts** | **2** | **40** |
+| **With prices, as 0.8.0 is** | **9** | **47** |
+| The fewest instances keep no room for bursts of long contexts | 2 | 40 |
 | That, and the emptiest instance saves slack for a context that found none | 4 | 11 |
 | The same, once the context has waited for two fifths of its patience | 2 | 24 |
 
 At five times the size there were no needless waits on four seeds, and `west-1` refused three requests in all.
 
 The waits came from the forecast. It wanted 9 of 11 instances, where it wanted 5 while the pool was priced. So a limit that was 7% away pulled levers.
+The third row mends that, but it [does not apply at a site with peers](contexts-beside-lanes.md#not-at-a-site-with-peers), so the waits remain (X10810).
 The refusals are agents' turns of 30,000 tokens or more, about one in twelve. Every instance has a few short answers, and the youngest cannot wait for such a prompt. In 0.7.0 those turns had keepers.
 Saving slack on the instance that would be busy longest gained almost nothing: 23 refusals for 26, on a single site where the emptiest gave 13 and 0.7.0 had 7.
 
 Saving on the emptiest is the mend, but **it was left out.** It changes the course of every small run with agents, and with it `TestLongContextsComeBackToTheCachesThatTheyLeft` had a promise for 30 s that was 10% too high.
-That is probably a weakness of status which another course only brought out, but it was not traced. The commit "Trial: the emptiest instance saves slack for a long context that found none" has the change and its tests.
+That is probably a weakness of status which another course only brought out, but it was not traced. That run also had the third row's change, and it was not repeated without. The commit "Trial: the emptiest instance saves slack for a long context that found none" has the change and its tests.
