@@ -104,3 +104,34 @@ func TestLlamaCppMatchesNoPromptAgainstAnothersInHostMemory(t *testing.T) {
 		})
 	}
 }
+
+// With the last token's pooling, llama.cpp reads an input from its cache even if cache_prompt is false. Only the time and its log tell of that.
+func TestSendersShareNoCachedInputsOfEmbeddingsOnLlamaCpp(t *testing.T) {
+	for pooling, caches := range map[string]bool{"last": true, "mean": false} {
+		t.Run(pooling, func(t *testing.T) {
+			log := filepath.Join(t.TempDir(), "log")
+			site := startLoneLlama(t, "--embeddings", "--pooling", pooling, "--cache-ram", "0", "--ctx-size", "2048", "--log-file", log)
+			embed := func(salt string) (status, hitsSoFar int) {
+				status, _ = call(t, http.MethodPost, site.Routers[0].URL+"/v1/embeddings", site.APIKey,
+					fmt.Sprintf(`{"model":"small","cache_salt":%q,"input":%q}`, salt, secretPrompt))
+				time.Sleep(200 * time.Millisecond) // the log is written in the background
+				text, err := os.ReadFile(log)
+				require.NoError(t, err)
+				return status, strings.Count(string(text), fmt.Sprintf("(n_past = %d,", len(secretPrompt))) // each byte is a token
+			}
+			embed("acme")
+			status, ownHits := embed("acme")
+			require.Equal(t, http.StatusOK, status)
+			require.Equal(t, caches, ownHits > 0, "a lone sender has its own hits")
+
+			status, hits := embed("zenith")
+			assert.Equal(t, ownHits, hits)
+			assert.Equal(t, caches, status != http.StatusOK, "a second sender is served only by an engine with no such cache")
+			status, _ = embed("acme")
+			assert.Equal(t, http.StatusOK, status)
+			awaitStatus(t, site.Cluster, site.Controllers[0], func(status gjson.Result) bool {
+				return strings.Contains(status.Get("warnings").Raw, "is closed to clients of /v1/embeddings") == caches
+			})
+		})
+	}
+}

@@ -35,6 +35,11 @@ The last two were built, as a list of methods that a gate tries in order. The ot
 
 The rule of one sender and its record on disk stay, as llama.cpp's method. The retry without a salt is gone: an engine that rejects salts is now tried without one.
 
+**llama.cpp's embeddings were missed at first.** The gate sent a second key's input with `cache_prompt: false`, and trusted that.
+Real llama.cpp ignores the field there, and `--no-cache-prompt` too. With the last token's pooling, a repeat of 420 tokens took 5 ms against 68 to 106. With the mean's it took as long as the first.
+Closing the API on every llama.cpp would shut second keys out of models that have no cache, and no page names the pooling. So the gate now runs its timed trial on that API, and closes it to a second sender if a hit shows.
+A slot holds only its last prompt, so the trial's new prompts evicted its own, and an engine with one slot passed. The owner now reads its prompt once for each slot before each stranger does.
+
 ## Seeing a hit
 
 A reply's `cached_tokens` covers every tier, but both vLLM and SGLang give it only with a flag. vLLM 0.10.2's counters leave out what a connector loads. So the time to the first token is a third sign, and often the only one.

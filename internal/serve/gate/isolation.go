@@ -107,7 +107,7 @@ func (in *instance) isolationProblems() (problems []string) {
 			problems = append(problems, fmt.Sprintf("gets each chat prompt with a line added that marks its API key, since %s: %s", doubt, remedy))
 		case isolation.Method == upstream.AsMessages:
 			problems = append(problems, "gets one request for each input of embeddings, since its cache ignores cache_salt on a list of inputs: upgrade it, or turn off its prefix cache")
-		case isolation.Method == upstream.Closed:
+		case isolation.Method == upstream.Closed && (found.Marks() || !in.engine.HasOneSender()):
 			problems = append(problems, fmt.Sprintf("is closed to clients of %s, since %s: %s", api.Path(), doubt, remedy))
 		}
 	}

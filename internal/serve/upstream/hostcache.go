@@ -75,6 +75,12 @@ func (e *Engine) llamaIsolations(ctx context.Context) (Isolations, error) {
 	return Isolations{chat.Chat: {Method: ByMark}, chat.Completions: {Method: Closed}, chat.Embeddings: {Method: Closed}}, trial.err
 }
 
+// slotCount is 1 for a llama.cpp that does not say.
+func (e *Engine) slotCount(ctx context.Context) (int, error) {
+	props, err := e.get(ctx, "/props")
+	return max(int(gjson.GetBytes(props, "total_slots").Int()), 1), unlessRejected(err)
+}
+
 // hostTrialWords are enough, since llama.cpp matches prompts token by token and counts what it has read.
 const hostTrialWords = 24
 
@@ -86,9 +92,8 @@ type hostCacheTrial struct {
 
 // run reports whether llama.cpp matches prompts against its host's memory, and whether naming a slot avoids that.
 func (t *hostCacheTrial) run(ctx context.Context) (matches, avoidable bool) {
-	props, err := t.engine.get(ctx, "/props")
-	t.err = unlessRejected(err)
-	slots := int(gjson.GetBytes(props, "total_slots").Int())
+	slots, err := t.engine.slotCount(ctx)
+	t.err = err
 	opening := trialText(hostTrialWords/4, nil)
 	prompt := opening + trialText(hostTrialWords, nil)
 	if _, slot := t.read(ctx, prompt, 0); slot == anySlot { // It only embeds, and such requests take nothing from the host.
@@ -114,7 +119,7 @@ func (t *hostCacheTrial) run(ctx context.Context) (matches, avoidable bool) {
 // displace has the engine choose the first slot for another prompt, upon which it saves the slot's to the host.
 // It does so at once for a prompt with the same opening, unless that rule is off.
 func (t *hostCacheTrial) displace(ctx context.Context, opening string, slots int) {
-	for range max(slots, 1) {
+	for range slots {
 		if _, slot := t.read(ctx, opening+trialText(hostTrialWords, nil), anySlot); slot <= 0 {
 			return
 		}

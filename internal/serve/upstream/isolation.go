@@ -100,8 +100,10 @@ func (e *Engine) ProofsAreVoid(ctx context.Context, model string) bool {
 // IsolationRemedy says what an operator can do so that the engine needs neither marks nor a closed API.
 func (e *Engine) IsolationRemedy() string {
 	switch {
-	case e.madeBy(llamaCpp):
+	case e.madeBy(llamaCpp) && e.Proved().Marks():
 		return "start it with --cache-ram 0"
+	case e.madeBy(llamaCpp):
+		return "no flag turns that cache off, so restart it for a single API key, or serve these embeddings from another engine"
 	case e.madeBy(sgLang):
 		return "upgrade it, or turn off its storage tier. A tier can be tried only if its policies are not write_back or best_effort"
 	}

@@ -61,13 +61,29 @@ func (p *IsolationProof) Try(ctx context.Context, shape Shape) error {
 	fingerprint, err := p.readFingerprint(ctx, shape.SoundRank)
 	switch {
 	case err != nil:
-	case p.engine.madeBy(llamaCpp): // it has no salts to try
-		p.found, err = p.engine.llamaIsolations(ctx)
+	case p.engine.madeBy(llamaCpp):
+		err = p.tryLlamaCpp(ctx, shape)
 	default:
 		err = p.trySalts(ctx, shape, fingerprint)
 	}
 	if err == nil {
 		p.engine.isolations.publish(p, Proved{Isolations: p.found, Whole: true, Fingerprint: fingerprint}, shape.Noted)
+	}
+	return err
+}
+
+// tryLlamaCpp has no salts to try. But llama.cpp's embeddings ignore cache_prompt, so they can have a second sender only if they show no cache.
+func (p *IsolationProof) tryLlamaCpp(ctx context.Context, shape Shape) (err error) {
+	if p.found, err = p.engine.llamaIsolations(ctx); err != nil || p.found[chat.Embeddings].Method == Closed {
+		return err
+	}
+	settings, err := p.readSettings(ctx, shape)
+	if err != nil {
+		return err
+	}
+	embeddings, err := p.find(ctx, chat.Embeddings, settings)
+	if embeddings.Method == Closed {
+		p.found[chat.Embeddings] = embeddings
 	}
 	return err
 }
@@ -127,6 +143,9 @@ func (p *IsolationProof) readSettings(ctx context.Context, shape Shape) (setting
 	if p.engine.madeBy(sgLang) {
 		err = p.engine.readSGLangSettings(ctx)
 		settings.hidesTier = p.engine.sgLangSettings().hidesTier
+	}
+	if p.engine.madeBy(llamaCpp) {
+		settings.slots, err = p.engine.slotCount(ctx)
 	}
 	return settings, err
 }

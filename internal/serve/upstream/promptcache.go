@@ -20,6 +20,8 @@ type promptCache struct {
 	salt    string
 	// foundUsed is set once its slots have shown earlier work, and shared once this gate has sent it two salts.
 	foundUsed, shared bool
+	// turnedAway is set once a sender has been refused for another's sake.
+	turnedAway bool
 	// inherited is an earlier gate's word, until this one sends a client's call.
 	inherited CacheOwner
 }
@@ -35,7 +37,9 @@ type CacheOwner struct {
 func (c *promptCache) claim(salt string) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.claimLocked(salt)
+	owns := c.claimLocked(salt)
+	c.turnedAway = c.turnedAway || !owns
+	return owns
 }
 
 func (c *promptCache) claimLocked(salt string) bool {
@@ -80,7 +84,7 @@ func (e *Engine) CheckCache(ctx context.Context) {
 	switch {
 	case tasks == "":
 	case !used:
-		c.private, c.shared, c.salt, c.inherited = true, false, "", CacheOwner{}
+		c.private, c.shared, c.turnedAway, c.salt, c.inherited = true, false, false, "", CacheOwner{}
 	case tasks == c.inherited.Tasks:
 		c.private, c.salt = true, c.inherited.Salt
 	default:
@@ -109,6 +113,13 @@ func (e *Engine) CacheOwnerUnknown() bool {
 	e.cache.mu.Lock()
 	defer e.cache.mu.Unlock()
 	return oneSender && e.cache.foundUsed && !e.cache.private && !e.cache.shared
+}
+
+// HasOneSender reports whether llama.cpp has had only one sender, whom it serves even on an API that is Closed.
+func (e *Engine) HasOneSender() bool {
+	e.cache.mu.Lock()
+	defer e.cache.mu.Unlock()
+	return e.cache.private && !e.cache.turnedAway
 }
 
 // CacheOff reports whether clients' requests are kept from the engine's cached prompts.

@@ -50,6 +50,8 @@ type trialSettings struct {
 	// caches is how many separate caches a call may land in, and rank is as in a Call.
 	caches int
 	rank   *int
+	// slots is set if the cache holds only the last prompt of each of so many slots, as llama.cpp's does.
+	slots int
 	// claimsCache is set if the engine says that it has a prefix cache, and hidesTier if it has a tier that no trial would reach.
 	claimsCache, hidesTier bool
 }
@@ -165,7 +167,15 @@ func (t *saltTrial) run(ctx context.Context) error {
 		case len(t.colds) < len(t.strangers) && !t.owners[len(t.owners)-1].inReply:
 			dice, reads = nil, &t.colds
 		}
-		read, err := t.read(ctx, trialText(t.words, dice), sender)
+		text := trialText(t.words, dice)
+		var read promptRead
+		var err error
+		for slot := 0; slot < t.slots && reads == &t.strangers && err == nil; slot++ { // a new prompt may have taken the owner's place
+			_, err = t.read(ctx, text, t.owner)
+		}
+		if err == nil {
+			read, err = t.read(ctx, text, sender)
+		}
 		told, answered := errors.AsType[*chat.Error](err)
 		switch {
 		case err == nil && read.crowded && reads != &t.colds && t.crowdedReads < mostCrowdedReads:
@@ -176,7 +186,7 @@ func (t *saltTrial) run(ctx context.Context) error {
 			return err
 		case !answered:
 			broken++
-		case told.Code == chat.CodePastContext && len(t.owners) == 0 && t.words > 1: // no client's prompt can be longer either
+		case isTooLong(told) && len(t.owners) == 0 && t.words > 1: // no client's prompt can be longer either
 			t.words /= 2
 		case unlessRejected(err) != nil && unlessRejected(t.engine.Canary(ctx, Canary{Model: t.model, Rank: t.rank})) != nil:
 			return err // It fails every request for now, which says nothing of this API.
@@ -187,6 +197,11 @@ func (t *saltTrial) run(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// isTooLong also knows llama.cpp's error for an input of embeddings that does not fit one step.
+func isTooLong(told *chat.Error) bool {
+	return told.Code == chat.CodePastContext || strings.Contains(told.Message, "too large to process")
 }
 
 // read sends a prompt as a client's would be sent.
