@@ -68,3 +68,6 @@ It now has a row for each effect, under the question that a reader brings. These
 ## B4's conditions
 
 If a busy pool loses all its prefix caches at once, up to two requests for each instance are late: most slightly, but a long prompt that has to move by up to 15 s. Very dense text or an unforeseen eviction can move a prompt too. One fleet run had a move with no fault, which was not traced.
+
+A full-size unit of agents with no tier had one in a deep cut, and that one was traced. A turn of about 4,900 tokens was admitted beside 19 running answers. After 0.48 s it had no token, so its gate gave it up as `cache_missed`, and it ran on time elsewhere.
+The gate moves such a prompt on purpose, since reading it whole would make the instance's other requests late. The trace does not say whether its prefix had been evicted, or its text was denser than allowed for.
