@@ -77,6 +77,7 @@ To learn the design, read [job-and-target](job-and-target.md), [open-set](open-s
 ## The fixes of 0.7.0
 
 - [cost-of-the-fixes-of-0.7](cost-of-the-fixes-of-0.7.md): the relay path and the planner, beside 0.6.0.
+- [figures-of-0.8](figures-of-0.8.md): every run behind the results of 0.8.0, and what was not measured again.
 - [checking-0.7](checking-0.7.md): records of clients under faults, with a verdict for each promise. [checking-0.7-again](checking-0.7-again.md) repeats that after later fixes.
 - [raft-contracts](raft-contracts.md): where the Raft library needs help.
 - [ledgers-that-differ](ledgers-that-differ.md): noticing ledgers that 0.6.0 left different.

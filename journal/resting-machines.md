@@ -22,7 +22,8 @@ Nobody was late or refused in any row, and every first step was firm. Sites stee
 | The same, saving | 2 | 2,800 | 2,841 | 2,831 |
 | Larkspur alone, at **full size** | 1 | 4,000 | 4,054 | |
 
-On seeds 2 and 3, one ready site's long turns lost over 10 points of hits. **Five seeds of the whole fleet, and the fleet at full size, have not been run.** A fifth took an hour of CPU and 6 to 10 GB on a crowded host, so full size needs about 30 GB.
+On seeds 2 and 3, one ready site's long turns lost over 10 points of hits. [The release's runs](figures-of-0.8.md#the-fleet-with-rest) add [the fleet at full size](#the-fleet-at-full-size), and seven at a fifth.
+**Five seeds of each kind on one build, and the saving fleet at full size, have not been run.**
 
 These are older, of `5f5e26de` or later, at a tenth of the size:
 
@@ -81,6 +82,35 @@ Each wait keeps status honest, as [below](#proving-the-fall): the 30 s protect t
 **All were back after 874 s, and the limit is about 850:** at most a quarter may begin in a minute, and the slowest boot takes 720 s. The last were slow boots that began late.
 
 In the fleet at a fifth of the size, half were off 130 to 145 s after the call, and the last after 145 to 160 s. Its deepest step is given only after 60 s.
+
+### The fleet at full size
+
+This is the ready fleet at `4744ae13`, on seed 801. It kept every promise to 50.2 million requests, and held **12,173 kW from 5 minutes**, with 12,155 in the least 10 s. Its 1,109 resting machines were 37% of the three sites'.
+
+| Seconds from the call | Half | 90% | All |
+|---|---|---|---|
+| Each site's first step of 1,860 kW | 3.9 to 4.1 | 7.6 to 8.2 | 9.3 to 9.9 |
+| The large instances that it closed were empty | 4.6 to 4.8 | 8.2 to 8.5 | 10.9 to 11.8, for answers of about 700 tokens that had just begun |
+| The area's 12,000 kW, which is asked for at 60 s | 31 | 143 | 199 |
+
+The last step took 139 s from its command, against the same limit of about 70. The cut was 7,872 kW at 120 s and 11,712 at 150, so nearly all of the wait is for one wave of shutdowns. The last 300 kW took 50 s more, which I did not trace.
+44,214 requests, all at the called sites, completed at a second router, where none did at a fifth. They were probably jobs whose key had filled its room to wait at the first router, since a drill has 40 routers at either size. The run kept no history that could show it.
+
+The drill took 74 minutes, 21,200 CPU-seconds and 31 GB, on a 32-core AMD EPYC with a load of 20 to 40. Those cores, shared perfectly, would need 11 minutes. It used 4.8, since a site has one thread and the largest have a fifth of the work each.
+
+| Seconds, from profiles of a minute each | Before the call | In the cut | After the last arrival |
+|---|---|---|---|
+| By the clock | 1,440 | 2,580 | 300 |
+| Routers, with peers' requests | 1,536 | 3,232 | 87 |
+| Gates: proposals and commits | 808 | 1,021 | 54 |
+| Gates' ticks and notices | 564 | 744 | 74 |
+| Engines | 828 | 1,021 | 53 |
+| Reports | 626 | 841 | 248 |
+| Plans and leases | 557 | 606 | 249 |
+| The scorer, keeping in step and the rest | 595 | 859 | 46 |
+| Collection | 1,168 | 4,305 | 295 |
+
+Collection took a third of the cut's CPU because 22.5 GB was live, under a `GOMEMLIMIT` of 26 GiB and later 30. With no limit it would want about 45 GB. The table leaves out the first two minutes, most of which went to counting the traces.
 
 ## What makes it safe
 
