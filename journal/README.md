@@ -73,6 +73,7 @@ To learn the design, read [job-and-target](job-and-target.md), [open-set](open-s
 - [a-new-leader-and-idle-speeds](a-new-leader-and-idle-speeds.md): why power rebounded as a backlog was worked off through a change of leader.
 - [a-rack-and-the-steady-band](a-rack-and-the-steady-band.md): why a busy unit's cut is firm, but not steady, through the loss of a rack.
 - [promises-of-0.8](promises-of-0.8.md): what the new features promise, as listed for their independent check.
+- [checking-0.8](checking-0.8.md): that check, with nine records of three sites under faults, and five bugs where rest meets the meter and commands.
 
 ## The fixes of 0.7.0
 

@@ -38,7 +38,7 @@
 - Rests have run on the whole fleet on only two seeds at a fifth of the size, and never at full size. In a fleet, up to a quarter of the machines that rest are [woken again within minutes](mending-rest.md#a-cut-that-was-too-deep).
 - By reading, a modelled baseline keeps the machines that rested unseen until the site's own meter returns. A report against a utility's file, with no `--baseline`, then counts them. So do its earlier intervals if a leader with no memory takes over after that return.
 - If the meter returns in the 15 s before a cut, after rests of minutes that it missed, they come off the baseline twice. That cut reads too low by their power.
-- For 1 to 2 s after a change of leader while a machine boots, `saved_kw` and `own_cut_kw` [counted it as off](checking-0.8.md#breaches-that-the-checker-reported). `delivered_kw` did not. It was seen only on a starved host.
+- For 1 to 2 s after a change of leader while a machine boots, `saved_kw` and `own_cut_kw` [counted it as off](checking-0.8.md#breaches-that-the-checker-reported). `delivered_kw` did not. It was seen only on a starved host. Both also keep a machine's saving for the first 3 s of its boot.
 - An engine that has just started still takes a request as a last resort before its seams are proved. Such a run is not mended, so vLLM's parsers can spoil its tool call. That showed on a starved host, before readiness waited for the proof.
 - On a site of 10 kW, the trial prompts of a gate that restarts once made the meter's true reading of 12.5 kW look like a spike. Health was then `degraded` for minutes. [A lone such reading](whose-answers-held-a-cut.md#a-check-by-an-outside-reader) no longer does that, but this case was not run again, and two in a row still do.
 - In a fleet with no `--revision`, a site of 0.7.0 sends nothing to an upgraded peer. The changelog gives the order that avoids it.

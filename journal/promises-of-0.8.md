@@ -1,7 +1,7 @@
 # What the new features of 0.8.0 promise
 
 This list was drawn from the manual and the changelog by a checker who wrote none of the code. It adds to the five [guarantees](../docs/guarantees.md), which bind every new feature too.
-A **!** marks a promise whose breach would be lost confirmed data, a leak, a wrong or second answer, or an overstated cut.
+A **!** marks a promise whose breach would be lost confirmed data, a leak, a wrong or second answer, or an overstated cut. [The check](checking-0.8.md) says which were judged.
 
 ## Placement
 
