@@ -5,6 +5,38 @@ These are all the runs behind [the results](../docs/results.md) that were made f
 Nodes' decisions last changed before `9bc2b544`. Runs of a single site at `ee74abbf` stand for it too: the only later change is for sites with peers, and two such runs printed the same figures on both.
 The longest runs had to start earlier. `4744ae13` is before [the last changes to the planner](contexts-beside-lanes.md) and [for a shared tier](jams-on-a-tiers-links.md), and `b7edc7ae` is among them. Hour 0 of the day, ready and saving, gave the same figures on those two.
 
+## The fleet
+
+These are of `4d4dd68d`, which decides as `9bc2b544` does, at a fifth of the size for 785 s. Five ran at once on an otherwise idle 32-core AMD EPYC, each in 8 to 10 minutes and about 10 GB. No run broke a promise.
+
+| Sites | Seed | Baseline | On offer | Enough for | Highest, of a limit | Worst receiver's hits | CPU, s | Misses |
+|---|---|---|---|---|---|---|---|---|
+| Ready, 0.7.0 | 801 | 22,333 | 5,848 | 6,269 / 7,420 / 8,372 | 99.4% | -7.0 | 1,793 |  |
+| Ready, 0.7.0 | 802 | 22,317 | 5,770 | 6,254 / 7,315 / 8,366 | 99.4% | -2.2 | 1,899 |  |
+| Ready, 0.7.0 | 803 | 22,224 | 5,890 | 6,265 / 7,425 / 8,382 | 99.1% | -2.6 | 1,864 |  |
+| Ready, 0.7.0 | 804 | 22,289 | 5,819 | 6,245 / 7,344 / 8,357 | 99.1% | -3.7 | 1,766 |  |
+| Ready, 0.7.0 | 805 | 22,242 | 5,703 | 6,258 / 7,395 / 8,370 | 99.0% | -7.3 | 1,786 |  |
+| Ready | 801 | 22,383 | 5,908 | 6,232 / 7,525 / 8,386 | 99.0% | -8.8 | 2,037 |  |
+| Ready | 802 | 22,378 | 5,993 | 6,224 / 7,414 / 8,384 | 99.0% | -7.4 | 2,161 | Two called sites lost 11.8 and about 10 points of hits |
+| Ready | 803 | 22,331 | 6,213 | 6,241 / 7,472 / 8,386 | 98.9% | -6.3 | 2,023 |  |
+| Ready | 804 | 22,370 | 5,914 | 6,228 / 7,441 / 8,372 | 98.9% | -8.7 | 2,001 | One lost 10.1. One request was refused |
+| Ready | 805 | 22,323 | 5,815 | 6,248 / 7,471 / 8,392 | 99.0% | -8.2 | 2,018 | One lost 10.1 |
+| Saving | 801 | 18,221 | 2,058 | 2,347 / 3,648 / 4,556 | 87.9% | -9.0 | 2,181 |  |
+| Saving | 802 | 18,286 | 2,047 | 2,338 / 3,627 / 4,569 | 89.6% | -7.0 | 2,159 |  |
+| Saving | 803 | 18,158 | 1,996 | 2,368 / 3,589 / 4,528 | 85.9% | -5.3 | 2,169 | One site's last step, by 0.4% |
+| Saving | 804 | 18,191 | 1,776 | 2,360 / 3,560 / 4,475 | 86.3% | -4.3 | 2,166 | **The area's last step,** and each site's |
+| Saving | 805 | 18,133 | 1,888 | 2,375 / 3,590 / 4,508 | 87.6% | -8.9 | 2,162 | One site's last step, by 1.3% |
+| Resold | 801 | 22,338 | 5,089 | 3,933 / 6,250 / 8,229 | 99.0% | -9.2 | 2,100 |  |
+| Resold | 802 | 22,338 | 5,108 | 3,940 / 6,034 / 8,235 | 99.0% | -4.8 | 2,088 | One called site lost 10.4 points of hits |
+| Resold | 803 | 22,307 | 5,380 | 4,032 / 6,051 / 8,233 | 99.0% | -4.8 | 2,046 |  |
+| Resold | 804 | 22,317 | 5,224 | 3,933 / 6,122 / 8,222 | 99.0% | -6.3 | 2,050 |  |
+| Resold | 805 | 22,293 | 4,996 | 4,009 / 6,058 / 8,236 | 99.0% | -7.9 | 2,074 |  |
+
+Beside 0.7.0, a ready area offers 3% more and cuts as deep. It is worse in two ways, and neither was traced:
+
+- The worst receiver lost more hits on every seed, and called sites now pass their bound of 10 points. [One price for a context](one-price-for-a-context.md) is the first suspect, since it changed which turns leave.
+- The saving area's last step is [close to all that it can cut](saving-power.md#what-the-last-gain-costs-a-fleet). 0.7.0 met it on [five other seeds](cost-of-the-fixes-of-0.7.md#the-fleet), with 35 to 60 kW to spare. It was not run on these, and its last step was held for three minutes and not one, so this may not be a regression.
+
 ## The fleet with rest
 
 The traces are the fleet's, with nothing flexible. Runs at `4744ae13` lasted 900 s, and the others 785, which holds the last step for a minute after it is due.
@@ -113,7 +145,7 @@ Each run is the production mix on ServeGen's day, at a fifth of the size on seed
 
 ## What was not measured again
 
-All of this shared one 32-core machine for 95 minutes with other drills. I had planned on 20 to 30 CPU-minutes for a fleet at a fifth. It took 33 on a quiet machine and up to 62 on the busy one, and the campus and the whole fleet held three quarters of the memory for most of that time.
+All but the fleet's first table shared one 32-core machine for 95 minutes with other drills. I had planned on 20 to 30 CPU-minutes for a fleet at a fifth. It took 33 on a quiet machine and up to 62 on the busy one, and the campus and the whole fleet held three quarters of the memory for most of that time.
 Two runs with `host_factor: 0.66` were stopped near their ends for lack of memory, and were played again.
 
 | Left out | The last figure |

@@ -78,6 +78,7 @@ Each bug's own file has more.
 
 ## Seen once, or not traced
 
+- On [the campus](a-campus-in-virtual-time.md), three long prompts started twice just after the release, before the mend for jams. In [the fleet at full size](resting-machines.md#the-fleet-at-full-size), 44,214 requests went to a second router with no fault.
 - On vLLM, a call whose arguments nest `"arguments": {` ends in `answer_failed` if the request also has an unknown field. That repeated; 0.6.0 gave spoilt arguments.
 - A completion that begins with a split character repeats one logprob if it is resumed after its first event, as on 0.6.0. A resumed completion was once charged 27 tokens for 24.
 - With `llama3_json`, a stop string inside a call's first tokens gives `length`, where the engine gives `stop`. On llama.cpp, an unstreamed `n: 2` once lost the echo of its prefill.
