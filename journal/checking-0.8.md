@@ -3,7 +3,7 @@
 An independent check of [the new features' promises](promises-of-0.8.md), by a model that wrote none of the code. The programs ran as separate processes on one busy host. **All accelerators, meters and power switches were simulated, and lateness was not judged.**
 
 No client got wrong, repeated or spliced text, and no key got two answers. No prompt was changed, ran at a forbidden site, or hit another tenant's context. No command was lost, and no machine was switched off with work.
-The check found five bugs, all where rest meets another feature. Three overstated a cut. Four are mended by the checker, whose mends have had no second reader.
+The check found five bugs, all where rest meets another feature. Three overstated a cut. Four are mended by the checker, and a second reader of those changes found no fault.
 
 ## Finds
 
