@@ -74,6 +74,7 @@ To learn the design, read [job-and-target](job-and-target.md), [open-set](open-s
 - [a-rack-and-the-steady-band](a-rack-and-the-steady-band.md): why a busy unit's cut is firm, but not steady, through the loss of a rack.
 - [promises-of-0.8](promises-of-0.8.md): what the new features promise, as listed for their independent check.
 - [checking-0.8](checking-0.8.md): that check, with nine records of three sites under faults, and five bugs where rest meets the meter and commands.
+- [old-bugs-on-0.8](old-bugs-on-0.8.md): 262 reproduction scripts of earlier reports on this release, the test that guards each fault of 0.7.0, and a leak on llama.cpp.
 
 ## The fixes of 0.7.0
 
