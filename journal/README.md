@@ -258,7 +258,7 @@ To learn the design, read [job-and-target](job-and-target.md), [open-set](open-s
 - [audit](audit.md): a second checker, written from the docs.
 - [faults-without-hooks](faults-without-hooks.md): breaking real processes, and what the fault drills showed.
 - [measured](measured.md): 0.3.0 against earlier versions, run by run.
-- [versions-compared](versions-compared.md): 0.4.0 against 0.3.0 and the first version, on real processes.
+- [versions-compared](versions-compared.md): 0.8.0, 0.6.0 and 0.4.0, each timed beside the release before it and the first version.
 - [earlier-figures](earlier-figures.md): what the manual said of earlier versions.
 - [earlier-performance](earlier-performance.md): 0.5.0's page on performance, with the runs on 772 and 40 machines, and 0.6.0's relay cost.
 - [what-can-be-deleted](what-can-be-deleted.md): the search for dead and repeated code, and why longer detours and renewal through them stay.

@@ -1,10 +1,57 @@
-# 0.4.0 against 0.3.0 and the first version
+# Releases compared
+
+Each section times a release beside an earlier one, newest first. Accelerators are simulated.
+0.3.0's comparison is in [measured](measured.md), and 0.7.0's in [the cost of its fixes](cost-of-the-fixes-of-0.7.md).
+
+## 0.6.0 against the first version
+
+0.0.1 (`584faa1`) and `31cb6826` alternated three times on an idle 32-core AMD EPYC. Each version's own simulator and scorer were used, which is a weaker comparison than one scorer for both.
+The virtual drills ask for an impossible cut on seeds 301 to 309, and give `supported_kw`. The real one is Larkspur's peak at a tenth, as above, on 18 cores.
+
+| | 0.0.1 | `31cb6826` |
+|---|---|---|
+| The production mix at 0.3 of the size, firm kW | 72 (66 to 77) | 373 (364 to 380) |
+| Of those nine, runs that broke a promise | 2 | 0 |
+| `larkspur-peak` at full size, firm kW | 1,731 (1,714 to 1,749) | 1,686 (1,637 to 1,760) |
+| Real processes: t90 for 120 kW, s | 10.1, 10.5, 10.1 | 4.8, 5.7, 6.2 |
+| Flexible work moved | 46%, 47%, 44% | 12%, 0, 0 |
+| Large pool's median first token before the cut, ms | 86, 84, 87 | 129, 131, 140 |
+| The whole drill's CPU-seconds | 1,247, 1,255, 1,226 | 1,116, 1,044, 1,124 |
+
+Nobody was late or refused in any run. On real tenants' traffic the cut is five times the first version's.
+On plain chat in virtual time it is **2.6% less**. The real drills of 0.0.1 ran with its defaults, and its latencies there are those of spreading.
+
+## The relay of 0.6.0
+
+0.5.0 and `993519e0` alternated three times on a 32-core virtual machine, both under the later `bench/relay`. Its host was contended: the CPUs waited 48 to 453 s in runs of 66 s. In three runs, of both versions, the router refused some streams as congested.
+
+| CPU for a request, ms | 0.5.0 | `993519e0` |
+|---|---|---|
+| `stream`, 100 machines at 275 a second | 15.6, 17.2, 14.5 | 12.2, 15.8, 13.1 |
+| nginx, in the same runs | 13.8, 13.9, 14.1 | 11.0, 13.8, 14.1 |
+| `embeddings`, 8 machines at 500 | 3.06, 2.66, 2.64 | 2.25, 2.38, 1.97 |
+| `short`, the same | 3.17, 3.00, 2.76 | 2.08, 2.03, 1.82 |
+
+## The reference runs of 0.6.0
+
+The fleet, the busy site and groups all changed the planner, and a lone site could have paid for that. So 0.5.0 (`1d313e1a`) and `7886e71a` alternated three times on an idle 32-core AMD EPYC, each time on five new seeds from 201.
+Each drill is the whole of Larkspur in virtual time, with its cut raised to 4,000 kW. The figure is `supported_kw`. All 60 drills passed.
+
+| | 0.5.0, mean and range | `7886e71a` |
+|---|---|---|
+| `larkspur-peak` | 1,679 (1,626 to 1,739) | 1,683 (1,649 to 1,739) |
+| `production` | 1,234 (1,194 to 1,268) | 1,238 (1,201 to 1,269) |
+| CPU-seconds for ten drills | 1,607, 1,665, 1,721 | 1,838, 1,590, 1,535 |
+
+Nothing was lost, and a gain of 0.3% is within chance.
+
+## 0.4.0 against 0.3.0 and the first version
 
 Accelerators are simulated. These are real processes at a tenth of Larkspur, with 40 routers and 20 machines, on a fresh 32-core AMD EPYC virtual machine whose host had other tenants.
 0.0.1 is `584faa1`, 0.3.0 is `cd7bb0c` and 0.4.0 is `5c9fe2e`. Old and new alternated on seeds 1 to 3, with no warm-up, and every run is here. Each drill had 16 cores, and the other workload ran on the rest.
 0.4.0's scorer judged all the records. **In no run was a request lost, failed, doubled, misrouted, late or refused**, and each was steady, with an honest status.
 
-## A real afternoon
+### A real afternoon
 
 This is the real day from 14:00, at clock scale 2, with 100 kW asked at 300 s and held for 60 s. We chose that hour because 0.3.0's offer is known to collapse in it, so it is not a typical one.
 Both versions replayed one trace for each seed, of about 91,000 requests. Answers were shortened to end near 365 s, [as before](measured.md). 0.0.1 was not run on it.
@@ -18,7 +65,7 @@ Both versions replayed one trace for each seed, of about 91,000 requests. Answer
 | 0.3.0, 3 | 53 | 19.7 | 49 | 103.9 | 38% | 23.2 / 75.3 | 1,438 |
 | 0.4.0, 3 | 128 | 5.0 | 101 | 102.1 | 5% | 17.5 / 39.7 | 1,422 |
 
-## Larkspur's peak
+### Larkspur's peak
 
 ```sh
 ebbgate drill bench/power/scenario.yaml --scale 0.1 --machines 20 --seed N --out out   # 0.0.1 with --policy spread
@@ -41,45 +88,3 @@ ebbgate drill bench/power/scenario.yaml --scale 0.1 --machines 20 --seed N --out
 Here 0.4.0 is **worse than 0.3.0**: it offers 4 to 5% less, and reaches 90% half a second later on two seeds. Its tokens are 5 to 6% faster before the cut.
 
 A rehearsal of seed 1, with 0.4.0 at `5aca9d4`, agreed. At the peak the three versions had t90s of 10.5, 4.3 and 5.5 s. In the afternoon 0.3.0 offered 41 kW and took 26.2 s, and 0.4.0 offered 122 and took 5.1.
-
-## The reference runs of 0.6.0
-
-The fleet, the busy site and groups all changed the planner, and a lone site could have paid for that. So 0.5.0 (`1d313e1a`) and `7886e71a` alternated three times on an idle 32-core AMD EPYC, each time on five new seeds from 201.
-Each drill is the whole of Larkspur in virtual time, with its cut raised to 4,000 kW. The figure is `supported_kw`. All 60 drills passed.
-
-| | 0.5.0, mean and range | `7886e71a` |
-|---|---|---|
-| `larkspur-peak` | 1,679 (1,626 to 1,739) | 1,683 (1,649 to 1,739) |
-| `production` | 1,234 (1,194 to 1,268) | 1,238 (1,201 to 1,269) |
-| CPU-seconds for ten drills | 1,607, 1,665, 1,721 | 1,838, 1,590, 1,535 |
-
-Nothing was lost, and a gain of 0.3% is within chance.
-
-## The relay of 0.6.0
-
-0.5.0 and `993519e0` alternated three times on a 32-core virtual machine, both under the later `bench/relay`. Its host was contended: the CPUs waited 48 to 453 s in runs of 66 s. In three runs, of both versions, the router refused some streams as congested.
-
-| CPU for a request, ms | 0.5.0 | `993519e0` |
-|---|---|---|
-| `stream`, 100 machines at 275 a second | 15.6, 17.2, 14.5 | 12.2, 15.8, 13.1 |
-| nginx, in the same runs | 13.8, 13.9, 14.1 | 11.0, 13.8, 14.1 |
-| `embeddings`, 8 machines at 500 | 3.06, 2.66, 2.64 | 2.25, 2.38, 1.97 |
-| `short`, the same | 3.17, 3.00, 2.76 | 2.08, 2.03, 1.82 |
-
-## 0.6.0 against the first version
-
-0.0.1 (`584faa1`) and `31cb6826` alternated three times on an idle 32-core AMD EPYC. Each version's own simulator and scorer were used, which is a weaker comparison than one scorer for both.
-The virtual drills ask for an impossible cut on seeds 301 to 309, and give `supported_kw`. The real one is Larkspur's peak at a tenth, as above, on 18 cores.
-
-| | 0.0.1 | `31cb6826` |
-|---|---|---|
-| The production mix at 0.3 of the size, firm kW | 72 (66 to 77) | 373 (364 to 380) |
-| Of those nine, runs that broke a promise | 2 | 0 |
-| `larkspur-peak` at full size, firm kW | 1,731 (1,714 to 1,749) | 1,686 (1,637 to 1,760) |
-| Real processes: t90 for 120 kW, s | 10.1, 10.5, 10.1 | 4.8, 5.7, 6.2 |
-| Flexible work moved | 46%, 47%, 44% | 12%, 0, 0 |
-| Large pool's median first token before the cut, ms | 86, 84, 87 | 129, 131, 140 |
-| The whole drill's CPU-seconds | 1,247, 1,255, 1,226 | 1,116, 1,044, 1,124 |
-
-Nobody was late or refused in any run. On real tenants' traffic the cut is five times the first version's.
-On plain chat in virtual time it is **2.6% less**. The real drills of 0.0.1 ran with its defaults, and its latencies there are those of spreading.
