@@ -69,6 +69,26 @@ Virtual drills took seeds 804 to 812 and real ones 801 to 803, in the order show
 No run broke a promise, and nobody was late, refused or lost. The cuts are level, within the spread of the seeds.
 **0.8.0 took more CPU in every round:** 3 to 7% on real processes, and 15 to 50% in virtual time. The contended host makes those sizes uncertain.
 
+## 0.8.0 against the first version
+
+0.0.1 (`584faa1`) and `dda00b7a` alternated three times on an idle 32-core AMD EPYC virtual machine, with the drills and seeds of the last section. Each used its own simulator and scorer.
+The real drill ran only in the first round. 0.8.0's virtual drills gave the same kW as above, seed for seed.
+
+| | 0.0.1 | 0.8.0 |
+|---|---|---|
+| The production mix, firm kW | 49, 53, 48, 44, 44, 48, 50, 51, 47: **mean 48** | **Mean 240** |
+| Of those nine, runs with a dishonest status | 3 | 0 |
+| CPU-seconds for a drill, by round | 10, 9, 10 | 40, 35, 35 |
+| Plain chat, firm kW | 1,738, 1,721, 1,720, 1,731, 1,722, 1,743, 1,735, 1,755, 1,729: **mean 1,733** | **Mean 1,668** |
+| CPU-seconds for a drill, by round | 13, 11, 11 | 53, 43, 42 |
+| Real processes, seed 801: t90, s | 10.1, which is not firm | 5.5 |
+| On offer, kW | 101 | 143 |
+| Flexible work moved | 51% | 0 |
+| The whole drill's CPU-seconds | 966 | 701 |
+
+Nobody was late, refused or lost. On real tenants' traffic the firm cut is five times the first version's.
+On plain chat in virtual time it is **3.7% less,** and less on every seed. A virtual drill takes about four times the CPU.
+
 ## 0.6.0 against the first version
 
 0.0.1 (`584faa1`) and `31cb6826` alternated three times on an idle 32-core AMD EPYC. Each version's own simulator and scorer were used, which is a weaker comparison than one scorer for both.
