@@ -27,6 +27,7 @@ To learn the design, read [job-and-target](job-and-target.md), [open-set](open-s
 - [placement-on-separate-machines](placement-on-separate-machines.md): a unit at full size and three sites with that search, and where the time goes now.
 - [a-congested-router](a-congested-router.md): how a router tells its own slow path from an island.
 - [a-stalling-gate](a-stalling-gate.md): why answers ran twice on hosts that stall, and a gate that asks for patience.
+- [the-release-on-separate-machines](the-release-on-separate-machines.md): the unit, Larkspur and a unit of agents on the release's code, and where the time goes.
 - [a-flood-of-pings](a-flood-of-pings.md): how one stall made a router fill its own path for good, and pings that are earned.
 - [what-a-node-costs](what-a-node-costs.md): the profiles behind five missed goals of speed, and what stands in the way.
 - [contexts-beside-lanes](contexts-beside-lanes.md): why a busy site offered too much, and why a small one cut less deeply than 0.7.0.

@@ -23,7 +23,8 @@
 - A called site's forecast [counts instances as woken](contexts-beside-lanes.md#not-at-a-site-with-peers) by contexts that it sends away, so a small one's promise is about 4% low.
 - The planner takes the dip of a lost rack [for noise](a-rack-and-the-steady-band.md#the-overshoot), so a second loss deepens its aim by about 1.5%. For some seconds it also overstates power, and we do not know why.
 - A site that packs more loosely than forecast [learns that only in a cut](learning-the-floor.md), so its first offer is too high. That was about 10% on noisy separate machines, where the loop has not run. On quieter ones the offer was virtual time's.
-- A host that stalls with little warning [still has an answer run twice](a-stalling-gate.md#what-is-left): 2 of 4.5 million did on quiet hosts.
+- A host that stalls with little warning [still has an answer run twice](a-stalling-gate.md#what-is-left): none of 4.5 million did on the release's quiet hosts, and 62 of 550,000 on others.
+- A unit of agents on real processes [has bursts of `engine_slow`](the-release-on-separate-machines.md#a-unit-of-agents), at the same times in both runs. The simulated tier's process is the suspect.
 - A small pool refuses more agents' turns than in 0.7.0. [A mend is written](riding-through-faults.md#a-regression-in-the-golden-fleet), and waits for a fault of status that it brings out.
 - A receiver can start a long prompt of its own again [just after it loses its guests' site](riding-through-faults.md#the-later-runs).
 - Machines that wake to pad a baseline are not caught ahead of a ceiling, within 30 minutes of another cut, or beside any fault.

@@ -22,7 +22,7 @@ A rehearsal at a twentieth of the size comes first, so that the large run is not
 
 ## Every run
 
-**None passed.**
+**None of these passed.** [The release's six runs](the-release-on-separate-machines.md) have their own entry, and one of them did.
 
 | Run | Commit | Machines, cores | Result |
 |---|---|---|---|
@@ -44,7 +44,7 @@ A rehearsal at a twentieth of the size comes first, so that the large run is not
 
 ## The final code
 
-These have [the mends for stalls](a-stalling-gate.md), and the planner's later changes. Their 68 hosts were those of the campus's 105 that had lost least time, and two routers shared most of the routers' hosts.
+These were the last runs before the release's. They have [the mends for stalls](a-stalling-gate.md), and the planner's later changes. Their 68 hosts were those of the campus's 105 that had lost least time, and two routers shared most of the routers' hosts.
 So quieter machines are part of every gain over the earlier runs below, which also give the scenarios.
 
 | | A unit | Again | In virtual time | Larkspur | In virtual time | Goal |
