@@ -51,15 +51,15 @@ Each is called for 90% of its offer, and then loses its leader, its busiest rout
 | Long turns that hit | 85, 87% | 85, 86% | 76, 84% | 77, 85% |
 
 **The first run failed badly.** All but one of its second starts fell in seven bursts of up to 5 s, between 108 and 335 s, on all hosts at once. Of 1,587 moves, 1,449 were for `engine_slow`, and nearly all came before the first token.
-No host stalled then. The tier's process had 4 cores and grew to 3.6 GB, so we suspected that it pauses as its heap grows. One gate host also lost 5 of its 8 cores from about 400 s on.
+The tier's host did not stall. Its process had 4 cores and grew to 3.6 GB, so we suspected that it pauses as its heap grows. One gate host also lost 5 of its 8 cores from about 400 s on.
 
 **It is not the collector.** The second run had quiet hosts, and gave that process 8 cores and no collections (`GOGC=off`). The bursts came again, and at the same times: 108, 122, 137, 195, 224, 262 and 333 s, with smaller ones between.
 The last came 33 s into the cut, which fell to 87% of the command, so it was not firm.
 
-- **The times follow the trace, and not the hosts.** They grow further apart and longer, and stop at 335 s, at about the time when the tier should be full. That fits tables in the tier's process that grow in steps, under its one lock. We did not profile it, and virtual time names blocks in another way.
+- **The times follow the trace, and not the hosts.** They grow further apart and longer, and the first run had none after 335 s. That fits tables in the tier's process that grow in steps, under its one lock. We did not profile it, and virtual time names blocks in another way.
 - **Whatever pauses, Ebbgate makes it worse.** A gate takes a prompt that waits for the tier's reply for a slow engine, and moves it to another that waits for the same tier. It then remembers its engine as slow, which probably explains the low offers and the few loads. A real tier that pauses would do the same. There is no test.
 - Both runs overstated the cut once, 3 s after the call, by about 39 kW.
-- The needless waits are not the machines' alone, since virtual time has them in the shorter run. The cut is then 15% deeper than asked, while work is held.
+- The needless waits are not the machines' alone, since virtual time has them in the shorter run. The cut is then 16% deeper than asked, while work is held.
 
 So **at full size, the cut of a site of agents has been shown only in virtual time.** The next step is to profile that process over the first 340 s of this trace.
 
