@@ -84,3 +84,7 @@ So **at full size, the cut of a site of agents has been shown only in virtual ti
 
 The command takes under 1% of the time until 90%, and the rest is waiting for running answers. The cuts are within 1.5 times their limits, and no machine was half busy.
 The last instances held answers of 700 to 1,600 tokens that began before the command. Only the last small ones of the unit and of the agents had been given more work.
+
+## Was it the simulated tier?
+
+The question for one more run: do the bursts go if the tier's process never copies its table of pieces? It kept them in one slice, which grows by a quarter at a time.

@@ -73,8 +73,8 @@ func (s *Store) CopyingWOf(machine int) float64 { return s.hosts[machine].copyin
 // contextsOf lists the longest contexts that a machine holds, the most recently used first.
 func (ms *memories) contextsOf(machine int) (contexts []Context) {
 	m, continued := &ms.machines[machine], map[Span]bool{}
-	for id := m.oldest; id != 0; id = ms.pieces[id].newer { // a span comes before the one that it continues
-		p := &ms.pieces[id]
+	for id := m.oldest; id != 0; id = ms.pieces.at(id).newer { // a span comes before the one that it continues
+		p := ms.pieces.at(id)
 		if !p.startsSpan {
 			continue
 		}
@@ -83,7 +83,7 @@ func (ms *memories) contextsOf(machine int) (contexts []Context) {
 			continue
 		}
 		c := Context{Pool: p.pool, BlockTokens: int(p.blockBytes / physics.TokenBytes[p.pool]), Spans: []Span{last}}
-		for ; p.parentBlocks > 0; p = &ms.pieces[m.named[p.parentName]] {
+		for ; p.parentBlocks > 0; p = ms.pieces.at(m.named[p.parentName]) {
 			c.Spans = append(c.Spans, p.parent())
 		}
 		slices.Reverse(c.Spans)

@@ -17,8 +17,8 @@ import (
 type memories struct {
 	capacityBytes int64
 	machines      []memory
-	// pieces refer to each other by position, so that the collector need not read them. pieces[0] is no piece.
-	pieces []piece
+	// pieces refer to each other by position, so that the collector need not read them. Position 0 is no piece.
+	pieces pieceTable
 	// spare heads the list, by newer, of the positions that hold no piece.
 	spare pieceID
 	// holders heads, for each span's name, the list of the pieces that start there, on any machine. The last written is first.
@@ -33,6 +33,26 @@ type memory struct {
 }
 
 type pieceID int32
+
+// pieceTable grows by pages, and never moves a piece. Real engines name blocks by hashes, so a site of agents has tens of
+// millions of pieces, and copying one slice of those would hold up every engine's lookups.
+type pieceTable struct {
+	pages []*[pagePieces]piece
+	count pieceID
+}
+
+const pagePieces = 4096
+
+func (t *pieceTable) at(id pieceID) *piece { return &t.pages[id/pagePieces][id%pagePieces] }
+
+// grow adds an empty position.
+func (t *pieceTable) grow() pieceID {
+	if t.count%pagePieces == 0 {
+		t.pages = append(t.pages, new([pagePieces]piece))
+	}
+	t.count++
+	return t.count - 1
+}
 
 // piece with a blockBytes of 0 stands for blocks without names. Nobody can find those, but they push others out.
 type piece struct {
@@ -60,7 +80,7 @@ func (ms *memories) heldOf(machine int, s Span) (blocks int) {
 		if !held {
 			break
 		}
-		blocks += ms.pieces[id].blocks()
+		blocks += ms.pieces.at(id).blocks()
 	}
 	return min(blocks, s.Blocks)
 }
@@ -77,8 +97,8 @@ func (ms *memories) held(machine int, c *Context) int {
 // holdersOf yields the machines that have some of a span.
 func (ms *memories) holdersOf(s Span) iter.Seq[int] {
 	return func(yield func(int) bool) {
-		for id := ms.holders[s.Name]; id != 0 && yield(int(ms.pieces[id].machine)); {
-			id = ms.pieces[id].nextHolder
+		for id := ms.holders[s.Name]; id != 0 && yield(int(ms.pieces.at(id).machine)); {
+			id = ms.pieces.at(id).nextHolder
 		}
 	}
 }
@@ -86,8 +106,8 @@ func (ms *memories) holdersOf(s Span) iter.Seq[int] {
 // use writes a context and so many nameless tokens after it, or makes new again whatever the machine has of it.
 func (ms *memories) use(machine int, c *Context, namelessTokens int) {
 	m, tokenBytes := &ms.machines[machine], physics.TokenBytes[c.Pool]
-	if bytes := int64(namelessTokens) * tokenBytes; bytes > 0 && m.newest != 0 && ms.pieces[m.newest].blockBytes == 0 {
-		ms.pieces[m.newest].bytes += bytes
+	if bytes := int64(namelessTokens) * tokenBytes; bytes > 0 && m.newest != 0 && ms.pieces.at(m.newest).blockBytes == 0 {
+		ms.pieces.at(m.newest).bytes += bytes
 		m.bytes += bytes
 	} else if bytes > 0 {
 		ms.add(piece{machine: int32(machine), bytes: bytes})
@@ -111,7 +131,7 @@ func (ms *memories) takeOut(m *memory, s Span) {
 		if !held {
 			return
 		}
-		p := &ms.pieces[id]
+		p := ms.pieces.at(id)
 		covered := min(p.blocks(), s.Blocks-done)
 		if done += covered; covered == p.blocks() {
 			ms.remove(id)
@@ -126,7 +146,7 @@ func (ms *memories) takeOut(m *memory, s Span) {
 // shrink drops the least recently used blocks until the rest fit.
 func (ms *memories) shrink(m *memory, toBytes int64) {
 	for m.bytes > toBytes {
-		p, overBytes := &ms.pieces[m.oldest], m.bytes-toBytes
+		p, overBytes := ms.pieces.at(m.oldest), m.bytes-toBytes
 		if p.blockBytes > 0 {
 			overBytes = (overBytes + p.blockBytes - 1) / p.blockBytes * p.blockBytes
 		}
@@ -142,25 +162,25 @@ func (ms *memories) shrink(m *memory, toBytes int64) {
 func (ms *memories) add(p piece) {
 	m, id := &ms.machines[p.machine], ms.spare
 	if id == 0 {
-		id, ms.pieces = pieceID(len(ms.pieces)), append(ms.pieces, piece{})
+		id = ms.pieces.grow()
 	} else {
-		ms.spare = ms.pieces[id].newer
+		ms.spare = ms.pieces.at(id).newer
 	}
 	if p.startsSpan {
 		if m.named == nil {
 			m.named = map[uint64]pieceID{}
 		}
 		p.nextHolder = ms.holders[p.name]
-		m.named[p.name], ms.holders[p.name], ms.pieces[p.nextHolder].previousHolder = id, id, id
+		m.named[p.name], ms.holders[p.name], ms.pieces.at(p.nextHolder).previousHolder = id, id, id
 	}
-	ms.pieces[id], m.bytes = p, m.bytes+p.bytes
+	*ms.pieces.at(id), m.bytes = p, m.bytes+p.bytes
 	ms.join(m, m.newest, id)
 	ms.join(m, id, 0)
 }
 
 // join makes two pieces neighbours in the order of use. 0 stands for either end.
 func (ms *memories) join(m *memory, older, newer pieceID) {
-	ms.pieces[older].newer, ms.pieces[newer].older = newer, older
+	ms.pieces.at(older).newer, ms.pieces.at(newer).older = newer, older
 	if older == 0 {
 		m.oldest = newer
 	}
@@ -170,7 +190,7 @@ func (ms *memories) join(m *memory, older, newer pieceID) {
 }
 
 func (ms *memories) remove(id pieceID) {
-	p := &ms.pieces[id]
+	p := ms.pieces.at(id)
 	m := &ms.machines[p.machine]
 	if p.blockBytes > 0 {
 		ms.unname(id)
@@ -182,15 +202,15 @@ func (ms *memories) remove(id pieceID) {
 
 // unname makes a piece impossible to find, on its own machine and from others.
 func (ms *memories) unname(id pieceID) {
-	p := &ms.pieces[id]
+	p := ms.pieces.at(id)
 	delete(ms.machines[p.machine].named, p.name)
 	if !p.startsSpan {
 		return
 	}
-	p.startsSpan, ms.pieces[p.nextHolder].previousHolder = false, p.previousHolder
+	p.startsSpan, ms.pieces.at(p.nextHolder).previousHolder = false, p.previousHolder
 	switch {
 	case p.previousHolder != 0:
-		ms.pieces[p.previousHolder].nextHolder = p.nextHolder
+		ms.pieces.at(p.previousHolder).nextHolder = p.nextHolder
 	case p.nextHolder != 0:
 		ms.holders[p.name] = p.nextHolder
 	default:

@@ -62,7 +62,8 @@ func (c *Condition) reachable() bool { return !c.Gone && !c.CutOff }
 
 // NewStore returns the empty tier of so many machines.
 func NewStore(truth physics.Tier, machines int) *Store {
-	s := &Store{truth: truth, memories: memories{capacityBytes: truth.MachineBytes, pieces: make([]piece, 1), holders: map[uint64]pieceID{}}}
+	s := &Store{truth: truth, memories: memories{capacityBytes: truth.MachineBytes, holders: map[uint64]pieceID{}}}
+	s.pieces.grow() // position 0
 	for range machines {
 		s.AddMachine()
 	}
