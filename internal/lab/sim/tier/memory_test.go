@@ -134,6 +134,29 @@ func TestAMachineHoldsThreeMillionLargeTokens(t *testing.T) {
 	assert.InDelta(t, 1e12/327_680, sum, blockTokens)
 }
 
+// Every engine's lookups wait for a write, so none may copy all that the tier holds.
+func TestAWriteAllocatesLittleHoweverMuchTheTierHolds(t *testing.T) {
+	const machines, blocks = 100, 1000
+	store, random := tier.NewStore(shared(), machines), rand.New(rand.NewPCG(1, 1))
+	var contexts []tier.Context
+	var before, after runtime.MemStats
+	for machine := range machines {
+		names := make([]uint64, blocks)
+		for i := range names {
+			names[i] = random.Uint64() // as a real engine's hashes, which fold into no spans
+		}
+		contexts = append(contexts, tier.NewContext(larkspur.Large, names, blockTokens))
+		runtime.ReadMemStats(&before)
+		store.Write(machine, contexts[machine], 0)
+		runtime.ReadMemStats(&after)
+		require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(3<<20), "write %d", machine)
+	}
+	for machine, context := range contexts {
+		own, _ := store.Holds(machine, context)
+		assert.Equal(t, blocks*blockTokens, own)
+	}
+}
+
 // BenchmarkCampus plays turns of 61,000 tokens on 12,000 machines whose memories are full. Each goes to a new machine.
 func BenchmarkCampus(b *testing.B) {
 	const machines, conversations = 12_000, 60_000
