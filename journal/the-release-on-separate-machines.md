@@ -1,9 +1,9 @@
 # The release on separate machines
 
-These are the last runs of 0.8.0, at f6468681, with 1,000 real gates, 40 routers and simulated accelerators. [The earlier entry](placement-on-separate-machines.md) has the questions, the scenarios and the runs before.
+These are the last runs of 0.8.0, at f6468681 (and for the last, with one mend to the simulator), with 1,000 real gates, 40 routers and simulated accelerators. [The earlier entry](placement-on-separate-machines.md) has the questions, the scenarios and the runs before.
 The machines were virtual, with a tunnel for a network, and their speeds differ by up to a factor of two. We left out the 5 of 123 that lost most time in a probe of 6 s. The 68 of the unit's runs were quieter than any before, so those do not show what [pacing pings](a-flood-of-pings.md) gave.
 
-**One run of six passed:** Larkspur's first. Nothing was lost in any. Both runs of agents failed badly, for a cause that we did not find.
+**One run of seven passed:** Larkspur's first. Nothing was lost in any. The first two runs of agents failed badly, since [their simulated tier paused](#was-it-the-simulated-tier). A third, with that mended, was firm with nobody late.
 
 ## The unit and Larkspur
 
@@ -61,8 +61,6 @@ The last came 33 s into the cut, which fell to 87% of the command, so it was not
 - Both runs overstated the cut once, 3 s after the call, by about 39 kW.
 - The needless waits are not the machines' alone, since virtual time has them in the shorter run. The cut is then 16% deeper than asked, while work is held.
 
-So **at full size, the cut of a site of agents has been shown only in virtual time.** The next step is to profile that process over the first 340 s of this trace.
-
 ## Where the time goes
 
 | From the command's sending; half / 90% / last | The unit, first run | Larkspur, first run | Agents, first run |
@@ -88,3 +86,26 @@ The last instances held answers of 700 to 1,600 tokens that began before the com
 ## Was it the simulated tier?
 
 The question for one more run: do the bursts go if the tier's process never copies its table of pieces? It kept them in one slice, which grows by a quarter at a time.
+With hashes for names, each block is a piece of its own, so that slice is probably much of the process's gigabytes. Each growth copied it under the lock, at times that depend only on the trace. Virtual time folds a context into one or two pieces, and has no wall clock, so it never showed this.
+
+The table now grows by pages of 4,096 pieces. Nothing else changed: the third run has the second's trace and layout, on 50 fresh machines that were not chosen for quietness, with the collector on.
+
+| | Second run | Third run | In virtual time |
+|---|---|---|---|
+| Offer; command, kW | 792; 713 | **829**; 746 | 872; 785 |
+| Cut from 30 s: mean, least | 795, 618 | 871, 855 | 909, 896 |
+| Firm; steady; honest | No; no; no | **Yes**; no; no | Yes; no; yes |
+| Started twice | 1,040 | **2** | 0 |
+| Late; refused; lost | 1,016; 3; 0 | **0; 0; 0** | 0; 0; 0 |
+| Waited needlessly | 1,255 | 1,598 | 1,660 |
+| Round trips; gates asked, in the cut | 1.69; 4.11 | 1.43; 3.21 | |
+
+So the bursts were the simulator's. Power was down by 90% after 6.4 s. The command was durable after 7 ms, and its plan reached half, 90% and all of the gates after 26, 32 and 97 ms. Closed large instances were empty after 3.6, 9.3 and 18.3 s. Gates' hosts were 67% idle.
+
+**The run still fails,** and it is one run with a hold of 45 s.
+
+- Two small requests moved with no injected fault, 11 s after the start. We did not trace them.
+- Status gave the cut as 377 kW, 3 s after the call, when it had reached 339. All three runs did so at that moment.
+- The cut was 17% deeper than asked while work waited, as in virtual time.
+
+**The first two runs also showed a fault of Ebbgate's, which is not mended.** A tier whose lookups pause for seconds makes gates move prompts, and take their engines for slow. A gate would have to tell a wait for the tier from a slow engine, as it does for a jam on the tier's links.

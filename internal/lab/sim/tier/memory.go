@@ -34,7 +34,7 @@ type memory struct {
 
 type pieceID int32
 
-// pieceTable grows by pages, and never moves a piece. Real engines name blocks by hashes, so a site of agents has tens of
+// pieceTable grows by pages, and never moves a piece. Real engines name blocks by hashes, so a site of agents has
 // millions of pieces, and copying one slice of those would hold up every engine's lookups.
 type pieceTable struct {
 	pages []*[pagePieces]piece
