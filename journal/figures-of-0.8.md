@@ -48,8 +48,14 @@ Every step was met and every promise held. Nobody was late or refused, of 50.2 m
 | Ready | A fifth | `4744ae13` | 801 | 22,377 | 5,924 | 6,237 / 7,498 / 12,179 | 99.1% | -8.1 | |
 | Ready | A fifth | `9bc2b544` | 802 | 22,381 | 5,948 | 6,244 / 7,406 / 12,181 | 98.9% | -6.3 | Three sites lost over 10 points of hits |
 | Ready | A fifth | `9bc2b544` | 803 | 22,337 | 6,127 | 6,238 / 7,502 / 12,180 | 99.0% | -6.1 | |
+| Ready | A fifth | `aa464b9b` | 801 | 22,377 | 5,924 | 6,237 / 7,498 / 12,176 | 99.1% | -9.2 | Lost hits |
+| Ready | A fifth | `aa464b9b` | 804 | 22,370 | 5,970 | 6,246 / 7,436 / 12,170 | 99.0% | -9.4 | Lost hits |
+| Ready | A fifth | `aa464b9b` | 805 | 22,317 | 5,889 | 6,223 / 7,443 / 12,181 | 98.9% | -7.7 | Lost hits |
 | Saving | A fifth | `9bc2b544` | 801 | 18,251 | 2,077 | 2,361 / 3,651 / 8,526 | 87.9% | -9.7 | |
 | Saving | A fifth | `9bc2b544` | 802 | 18,223 | 1,975 | 2,332 / 3,606 / 8,522 | 89.1% | -7.8 | Two sites did |
+| Saving | A fifth | `aa464b9b` | 803 | 18,186 | 2,016 | 2,379 / 3,609 / 8,527 | 85.8% | -5.0 | |
+| Saving | A fifth | `aa464b9b` | 804 | 18,171 | 1,739 | 2,359 / 3,548 / 8,514 | 86.4% | -6.4 | |
+| Saving | A fifth | `aa464b9b` | 805 | 18,079 | 1,853 | 2,363 / 3,551 / 8,530 | 88.0% | -7.4 | |
 | Ready, `host_factor: 0.66` | A fifth | `9bc2b544` | 801 | 19,442 | 6,143 | 6,227 / 7,505 / 12,176 | 87.7% | -10.3 | |
 | Saving, `host_factor: 0.66` | A fifth | `9bc2b544` | 801 | 15,270 | 2,141 | 2,350 / 3,648 / 8,520 | 75.0% | -9.6 | |
 
@@ -150,7 +156,7 @@ Two runs with `host_factor: 0.66` were stopped near their ends for lack of memor
 
 | Left out | The last figure |
 |---|---|
-| Five seeds of each fleet with rest, and the saving one at full size | Two seeds each, above |
+| The saving fleet with rest, at full size | Five seeds at a fifth, above |
 | The long hold | 0.6.0 |
 | The other 16 hours of the day | 0.6.0 saved 23.3%, at 4,727 kW. 0.5.0 offered at least 1,012, and 1,345 at the median |
 | Saving with latency allowances of 10 | 0.6.0 drew 4,555 kW, 25.9% under spreading and 1.1% over the least possible |

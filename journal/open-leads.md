@@ -24,7 +24,7 @@
 - The planner takes the dip of a lost rack [for noise](a-rack-and-the-steady-band.md#the-overshoot), so a second loss deepens its aim by about 1.5%. For some seconds it also overstates power, and we do not know why.
 - A site that packs more loosely than forecast [learns that only in a cut](learning-the-floor.md), so its first offer is too high. That was about 10% on noisy separate machines, where the loop has not run. On quieter ones the offer was virtual time's.
 - A host that stalls with little warning [still has an answer run twice](a-stalling-gate.md#what-is-left): none of 4.5 million did on the release's quiet hosts, and 62 of 550,000 on others.
-- A unit of agents on real processes [has bursts of `engine_slow`](the-release-on-separate-machines.md#a-unit-of-agents), at the same times in both runs. The simulated tier's process is the suspect.
+- On separate machines, two small requests of a unit of agents [moved with no fault](the-release-on-separate-machines.md#was-it-the-simulated-tier), 11 s after the start. A tier whose lookups pause has no test.
 - A small pool refuses more agents' turns than in 0.7.0. [A mend is written](riding-through-faults.md#a-regression-in-the-golden-fleet), and waits for a fault of status that it brings out.
 - A receiver can start a long prompt of its own again [just after it loses its guests' site](riding-through-faults.md#the-later-runs).
 - Machines that wake to pad a baseline are not caught ahead of a ceiling, within 30 minutes of another cut, or beside any fault.
@@ -36,7 +36,7 @@
 
 ## Left by the work on 0.8.0, with no test
 
-- Rests have run on the whole fleet on only two seeds at a fifth of the size, and never at full size. In a fleet, up to a quarter of the machines that rest are [woken again within minutes](mending-rest.md#a-cut-that-was-too-deep).
+- A fleet of saving sites has not rested at full size. In a fleet, up to a quarter of the machines that rest are [woken again within minutes](mending-rest.md#a-cut-that-was-too-deep).
 - By reading, a modelled baseline keeps the machines that rested unseen until the site's own meter returns. A report against a utility's file, with no `--baseline`, then counts them. So do its earlier intervals if a leader with no memory takes over after that return.
 - If the meter returns in the 15 s before a cut, after rests of minutes that it missed, they come off the baseline twice. That cut reads too low by their power.
 - For 1 to 2 s after a change of leader while a machine boots, `saved_kw` and `own_cut_kw` [counted it as off](checking-0.8.md#breaches-that-the-checker-reported). `delivered_kw` did not. It was seen only on a starved host. Both also keep a machine's saving for the first 3 s of its boot.
