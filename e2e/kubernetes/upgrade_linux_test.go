@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/openai/openai-go/v3/option"
 	"github.com/stretchr/testify/assert"
@@ -81,11 +82,15 @@ machines:
 	workers := s.pods("ebbgate/machine-type=worker")
 	require.Len(s.t, workers, 1)
 	const requests, promptTokens = 10, 8000
-	for i := range requests {
-		require.NoError(s.t, s.traffic.ask(fmt.Sprint(i, strings.Repeat(" why", promptTokens)), 20, option.WithJSONSet("sim_prompt_tokens", promptTokens)))
+	sent, page := 0, ""
+	// ask sends a new long prompt, and then reads the worker's metrics.
+	ask := func() {
+		sent++
+		require.NoError(s.t, s.traffic.ask(fmt.Sprint(sent, strings.Repeat(" why", promptTokens)), 20, option.WithJSONSet("sim_prompt_tokens", promptTokens)))
+		var err error
+		page, err = get(s.t.Context(), "http://"+slices.Collect(maps.Values(workers))[0].Status.PodIP+":7410/engines/0/metrics", "")
+		require.NoError(s.t, err)
 	}
-	page, err := get(s.t.Context(), "http://"+slices.Collect(maps.Values(workers))[0].Status.PodIP+":7410/engines/0/metrics", "")
-	require.NoError(s.t, err)
 	// read returns a metric's one series, or a histogram's bucket with the given upper bound.
 	read := func(metric, bound string) float64 {
 		samples, err := promtext.Samples([]byte(page), metric)
@@ -96,7 +101,19 @@ machines:
 	}
 	// In a cut, a gate tries its engine only when it is first needed, so its own prompts come among these. They are all far shorter.
 	const lengths = "vllm:request_prompt_tokens"
-	assert.EqualValues(s.t, requests, read(lengths+"_bucket", "+Inf")-read(lengths+"_bucket", "5000"), "the worker must read each prompt once")
+	longPrompts := func() float64 { return read(lengths+"_bucket", "+Inf") - read(lengths+"_bucket", "5000") }
+	// The request that starts that trial is turned away, as are any during it, and their decoders read them.
+	deadline := time.Now().Add(30 * time.Second)
+	for ask(); longPrompts() == 0; ask() {
+		require.True(s.t, time.Now().Before(deadline), "the worker must come into service")
+	}
+	s.t.Logf("decoders read %d prompts before the worker's first", sent-1)
+	for want := 1; want <= requests; want++ {
+		if want > 1 {
+			ask()
+		}
+		assert.EqualValues(s.t, want, longPrompts(), "the worker must read each prompt once")
+	}
 	assert.Less(s.t, read("vllm:prompt_tokens_total", "")-read(lengths+"_sum", ""), promptTokens/2.0, "the worker must not begin a reading that it does not finish")
 	assert.Zero(s.t, read("vllm:kv_cache_usage_perc", ""), "a context that no decoder fetched would still be held")
 }
